@@ -32,8 +32,6 @@ class ItemTrail {
   /// A phantom would not be done with an earlier item before the thread is.
   uint32_t first_worth_running() const { return first_worth_running_; }
   bool may_lead_further() const;
-  /// The scout has less than half of the lead that it may have.
-  bool is_close() const { return named_ - passed_ < depth() / 2; }
   /// The thread keeps stalling where no phantom has been.
   bool is_lost() const;
   bool was_followed() const { return followed_ > 0; }

@@ -11,8 +11,6 @@ using Status = Machine::Status;
 constexpr int64_t kStepFuel = 16000;
 constexpr int64_t kMaxBarrenFuel = 500 * kStepFuel;
 constexpr int64_t kAstrayFactor = 8;
-/// One item in so many runs to its end, however far the scout is behind.
-constexpr uint32_t kItemsForWhole = 16;
 constexpr uint32_t kMaxGivenUp = 64;
 constexpr size_t kBytesForPhantom = 24 << 10;
 /// Phantoms' stacks may take as much as the copies, or else this.
@@ -109,15 +107,12 @@ void SplitRun::run(Time now) {
   Strand& strand = strands_[running_];
   strand.lacking = 0;
   machine_.switch_to(running_);
-  const int64_t fuel = std::clamp(fuel_left(), kStepFuel / 16, kStepFuel);
-  Status status = machine_.run(fuel);
-  strand.barren += fuel - machine_.fuel();
+  const Status status = machine_.run(kStepFuel);
+  strand.barren += kStepFuel - machine_.fuel();
   if (status == Status::parked || status == Status::returned) {
     usual_barren_ += (strand.barren - usual_barren_) / (strand.barren > usual_barren_ ? 8 : 256);
   }
-  if (status == Status::running && fuel_left() <= 0) status = Status::returned;
   if (status == Status::parked) {
-    if (running_ != 0 && strand.item % kItemsForWhole == 0) stretches_.add(strand.barren);
     strand.lacking = machine_.memory().lacking();
     strand.parked_at = now;
     strand.due = now + kLeastWait;
@@ -142,12 +137,6 @@ void SplitRun::run(Time now) {
     failed_ -= std::min(failed_, 1U);
   }
   if (status == Status::returned || has_left) end_strand(running_);
-}
-
-int64_t SplitRun::fuel_left() const {
-  const Strand& strand = strands_[running_];
-  const bool may_end_early = running_ != 0 && strand.item % kItemsForWhole != 0 && trail_.is_close();
-  return may_end_early ? stretches_.longest() - strand.barren : INT64_MAX;
 }
 
 void SplitRun::survey(Status status) {

@@ -2,7 +2,6 @@
 
 #include "ahead/scout/item_trail.h"
 #include "ahead/scout/machine.h"
-#include "ahead/scout/stretches.h"
 #include "ahead/scout/survey.h"
 
 namespace pagelend::ahead {
@@ -62,8 +61,6 @@ class SplitRun {
   bool may_lead() const;
   bool has_come(Strand& strand, Time now);
   void run(Time now);
-  /// How much more fuel the running strand may burn without a miss.
-  int64_t fuel_left() const;
   void survey(Machine::Status status);
   void lead();
   void end_strand(size_t number);
@@ -73,7 +70,6 @@ class SplitRun {
   Machine& machine_;
   Survey survey_;
   ItemTrail trail_;
-  Stretches stretches_;
   Phase phase_ = Phase::ended;
   std::vector<Strand> strands_;
   /// How many of those have room for their stacks.
