@@ -38,10 +38,12 @@ void SplitAccount::earn(Duration amount) {
   credit_ = std::clamp(credit_ + amount, -kMaxDebt, kMaxCredit);
 }
 
-void SplitAccount::failed(size_t scouts) {
-  if (++failures_ <= kFailuresForgiven * std::max<size_t>(scouts, 1) &&
-      misses_ < kMemory * kFewMissesForStall)
-    credit_ = std::max(credit_, kFirstCredit);
+bool SplitAccount::forgives(size_t scouts) {
+  if (++failures_ > kFailuresForgiven * std::max<size_t>(scouts, 1) ||
+      misses_ >= kMemory * kFewMissesForStall)
+    return false;
+  credit_ = std::max(credit_, kFirstCredit);
+  return true;
 }
 
 bool SplitAccount::wants_comparison(Time now) {

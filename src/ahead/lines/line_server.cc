@@ -22,6 +22,9 @@ constexpr uint64_t kProbesForLook = 8;
 /// One page is fetched whole for this many lines, so that pages become resident in proportion to
 /// their use. With the eviction, a page costs about as much as 50 lines.
 constexpr int64_t kLinesForPageInPlace = 1024;
+/// That is unless resident pages are much less used, as after a program has loaded its hottest
+/// table first.
+constexpr int64_t kLinesForBetterPage = 2;
 /// Free memory is filled by whole runs and at once, since every page in it spares lines from then
 /// on.
 constexpr int64_t kLinesForRunInRoom = 32;
@@ -253,12 +256,15 @@ void LineServer::promote_by_count(uint64_t address, size_t lines) {
   until_promotion_ -= static_cast<int64_t>(lines);
   if (until_promotion_ > 0 || lines == 0) return;
   const bool has_room = hooks_.room() == Room::plenty;
-  until_promotion_ = has_room ? kLinesForRunInRoom : kLinesForPageInPlace;
+  until_promotion_ = has_room        ? kLinesForRunInRoom
+                     : swaps_.pays() ? kLinesForBetterPage
+                                     : kLinesForPageInPlace;
   promote(address, has_room ? kRunPages : 1);
 }
 
 void LineServer::promote_missed(uint64_t address) {
   const lines::MissHistory::Verdict verdict = history_.missed(address / kPageBytes);
+  swaps_.missed(address / kOsPageBytes);
   repeats_ += verdict.is_repeat ? 1 : 0;
   const Room room = hooks_.room();
   if (room == Room::plenty) return void(promote(address, kRunPages));
