@@ -94,10 +94,10 @@ asm(R"(
   .balign 32
   .globl probe_by_halves
 probe_by_halves:
-  mov (%rdi), %eax
-  mov 4(%rdi), %edx
-  shl $32, %rdx
-  or %rdx, %rax
+  mov (%rdi), %r8d
+  mov 4(%rdi), %r11d
+  shl $32, %r11
+  lea (%r8, %r11), %rax
   ret
 )");
 
@@ -238,7 +238,7 @@ SCENARIO(probes) { Probers().patched().run_for(100'000); }
 SCENARIO(probes_by_halves) {
   const Probers probers(filled(kTableBytes, kTableTag), probe_by_halves);
   if (is_job())
-    wait_until([] { return *reinterpret_cast<volatile uint8_t*>(probe_by_halves) != 0x8b; });
+    wait_until([] { return *reinterpret_cast<volatile uint8_t*>(probe_by_halves) != 0x44; });
   const auto faults = [] {
     rusage usage{};
     getrusage(RUSAGE_SELF, &usage);

@@ -22,9 +22,9 @@ constexpr uint64_t kProbesForLook = 8;
 /// One page is fetched whole for this many lines, so that pages become resident in proportion to
 /// their use. With the eviction, a page costs about as much as 50 lines.
 constexpr int64_t kLinesForPageInPlace = 1024;
-/// That is unless resident pages are much less used, as after a program has loaded its hottest
-/// table first.
-constexpr int64_t kLinesForBetterPage = 2;
+/// And one for so many waits, while that may give a better choice of pages. What stays away is then
+/// little used, or foreseen.
+constexpr uint64_t kWaitsForPage = 2;
 /// Free memory is filled by whole runs and at once, since every page in it spares lines from then
 /// on.
 constexpr int64_t kLinesForRunInRoom = 32;
@@ -84,7 +84,8 @@ LineServer::LineServer(EventLoop& loop, Slicer& slicer, const ProcessHandle& pro
       receiver_(std::make_shared<Receiver>(*this)),
       shard_(std::make_shared<LineShard>(shared_window_,
                                          network.has_thread_for(lines) ? network.ports : nullptr)),
-      history_(resident_pages) {
+      history_(resident_pages),
+      swaps_(resident_pages) {
   if (network.has_thread_for(lines)) thread_.emplace(loop, shard_, [this] { hear(); });
 }
 
@@ -256,9 +257,7 @@ void LineServer::promote_by_count(uint64_t address, size_t lines) {
   until_promotion_ -= static_cast<int64_t>(lines);
   if (until_promotion_ > 0 || lines == 0) return;
   const bool has_room = hooks_.room() == Room::plenty;
-  until_promotion_ = has_room        ? kLinesForRunInRoom
-                     : swaps_.pays() ? kLinesForBetterPage
-                                     : kLinesForPageInPlace;
+  until_promotion_ = has_room ? kLinesForRunInRoom : kLinesForPageInPlace;
   promote(address, has_room ? kRunPages : 1);
 }
 
@@ -271,7 +270,13 @@ void LineServer::promote_missed(uint64_t address) {
   // A line that scouts name costs little, and the last room is then better left to the heap.
   const bool fills =
       room == Room::some && loop_.timers().now() - last_scouted_ > LineShard::kListenFor;
-  if (!((verdict.is_hot || fills) && promote(address, 1))) promote_by_count(address, 1);
+  if ((verdict.is_hot || fills) && promote(address, 1)) return;
+  promote_by_count(address, 1);
+  if (!swaps_.may_pay() || ++waits_ % kWaitsForPage != 0) return;
+  // A page takes its lines away, so it comes once its thread has read them.
+  const uint64_t earlier =
+      std::exchange(chosen_.at(waits_ / kWaitsForPage % chosen_.size()), address);
+  if (earlier != 0) promote(earlier, 1);
 }
 
 bool LineServer::promote(uint64_t address, size_t pages) {

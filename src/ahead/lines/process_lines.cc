@@ -80,7 +80,7 @@ ProcessLines::~ProcessLines() {
 }
 
 size_t ProcessLines::pages_for(size_t lines) const {
-  const size_t bytes = lines * (lines::kLineBytes + sizeof(uint64_t)) + sizeof(LineDesk) +
+  const size_t bytes = window_bytes(lines) + sizeof(LineDesk) +
                        (network_.has_thread_for(lines) ? LineThread::kBytes : 0);
   return round_up(bytes, kPageBytes) / kPageBytes;
 }

@@ -31,8 +31,8 @@ class ProcessLines final : public Predictor, private PageObserver {
   void before_fetch(const Miss& miss) override;
   /// When the thread that has faulted began to wait, which is earlier if it asked for a line first.
   Time wait_began(pid_t thread, uint64_t address);
-  /// What the job is charged for the window.
-  size_t bytes() const { return charged_ * kPageBytes; }
+  /// The part of its charge that is in the process's own memory.
+  size_t bytes() const { return server_ ? window_bytes(server_->capacity()) : 0; }
   void answered(const job::Message& answer) { patcher_.answered(answer); }
 
  private:
@@ -40,6 +40,9 @@ class ProcessLines final : public Predictor, private PageObserver {
   void loading(Range page, bool fetches) override;
   void leaving(Range page) override;
 
+  static size_t window_bytes(size_t lines) {
+    return lines * (lines::kLineBytes + sizeof(uint64_t));
+  }
   size_t pages_for(size_t lines) const;
   void set_missing(bool is_missing);
   void review();

@@ -37,6 +37,11 @@ void SwapGain::Sample::missed(uint64_t page, uint64_t now) {
   if (entry.page == page && std::exchange(entry.when, now) + kSameObject < now) ++misses;
 }
 
+void SwapGain::left(uint64_t page) {
+  victims_.add(page, misses_);
+  if (untried_ > 0) --untried_;
+}
+
 void SwapGain::comes(uint64_t page) {
   victims_.remove(page);
   candidates_.remove(page);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <cstddef>
 #include <cstdint>
 
 namespace pagelend::lines {
@@ -10,11 +11,14 @@ namespace pagelend::lines {
 /// misses with those of pages that have missed before. Pages are the kernel's, by number.
 class SwapGain {
  public:
-  void left(uint64_t page) { victims_.add(page, misses_); }
+  explicit SwapGain(size_t resident_pages) : untried_(resident_pages / 2) {}
+
+  void left(uint64_t page);
   void comes(uint64_t page);
   /// A thread waits for a line of it.
   void missed(uint64_t page);
-  bool pays() const { return pays_; }
+  /// The first victims say little of later ones, so it is true until half of the memory has left.
+  bool may_pay() const { return pays_ || untried_ > 0; }
 
  private:
   struct Sample {
@@ -36,6 +40,7 @@ class SwapGain {
     double chances = 0;
   };
 
+  size_t untried_;
   Sample victims_;
   Sample candidates_;
   uint64_t misses_ = 0;

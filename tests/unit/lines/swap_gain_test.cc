@@ -20,7 +20,7 @@ struct Played {
 /// The first `used` pages are read evenly, the last ones begin resident, and victims are drawn.
 Played play(size_t used) {
   Random random(1);
-  SwapGain gain;
+  SwapGain gain(kResident);
   std::vector<uint64_t> resident(kResident);
   std::iota(resident.begin(), resident.end(), kPages - kResident + 1);
   std::vector<bool> is_resident(kPages + 1);
@@ -31,7 +31,7 @@ Played play(size_t used) {
     if (is_resident[page]) continue;
     gain.missed(page);
     played.late_misses += read >= 1'900'000 ? 1 : 0;
-    if (++misses % (gain.pays() ? 2 : 1024) != 0) continue;
+    if (++misses % (gain.may_pay() ? 2 : 1024) != 0) continue;
     const uint64_t victim = std::exchange(resident[random() % kResident], page);
     is_resident[page] = true;
     is_resident[victim] = false;
@@ -43,10 +43,12 @@ Played play(size_t used) {
 }
 
 TEST(SwapGain, BringsInWhatIsUsedInPlaceOfWhatWasLoadedLast) {
-  EXPECT_LT(play(30'000).late_misses, 15'000U) << "of 67,000 at first";
+  EXPECT_LT(play(30'000).late_misses, 10'000U) << "of 67,000 at first";
 }
 
-TEST(SwapGain, LeavesATableThatIsReadEvenly) { EXPECT_LT(play(kPages).swaps, 5000U); }
+TEST(SwapGain, LeavesATableThatIsReadEvenly) {
+  EXPECT_LT(play(kPages).swaps, kResident / 2 + 5000);
+}
 
 }  // namespace
 }  // namespace pagelend::lines
