@@ -38,12 +38,11 @@ void SplitAccount::earn(Duration amount) {
   credit_ = std::clamp(credit_ + amount, -kMaxDebt, kMaxCredit);
 }
 
-bool SplitAccount::forgives(size_t scouts) {
+void SplitAccount::failed(size_t scouts) {
   if (++failures_ > kFailuresForgiven * std::max<size_t>(scouts, 1) ||
       misses_ >= kMemory * kFewMissesForStall)
-    return false;
+    return;
   credit_ = std::max(credit_, kFirstCredit);
-  return true;
 }
 
 bool SplitAccount::wants_comparison(Time now) {

@@ -21,8 +21,7 @@ class SplitAccount {
   bool affords_survey() const { return credit_ > Duration::zero() && !others_suffice(); }
   void earn(Duration amount);
   /// A run has ended that its thread never followed. The process has this many scouts.
-  /// True if another may start at once.
-  bool forgives(size_t scouts);
+  void failed(size_t scouts);
 
   /// Call it during a run. True if that is to end, so that the pace without it is measured again.
   bool wants_comparison(Time now);

@@ -8,8 +8,7 @@ namespace {
 
 /// A survey that takes longer goes on beside its thread, with what it has copied by then.
 constexpr Duration kLongestHold = 4ms;
-/// About what a whole survey takes. It may hold its thread for so long where time does not count,
-/// or the last has failed: the thread may have changed its memory under that one.
+/// About what a whole survey takes. It may hold its thread for so long where time does not count.
 constexpr Duration kTimeOfSurvey = 25ms;
 /// What a survey, and a page that is named in vain, cost the node.
 constexpr Duration kCostOfStart = 1ms;
@@ -56,7 +55,7 @@ bool SplitPolicy::starts(uint64_t address) {
   followed_ = named_ = 0;
   by_pace_ = by_waits_ = most_saved_ = {};
   started_ = last_event_ = timers_.now();
-  deadline_.start_in(commons_.ignores_time || has_failed_ ? kTimeOfSurvey : kLongestHold);
+  deadline_.start_in(commons_.ignores_time ? kTimeOfSurvey : kLongestHold);
   return true;
 }
 
@@ -132,7 +131,7 @@ uint32_t SplitPolicy::pass_on(std::span<const Sighting> sightings) {
 void SplitPolicy::end() {
   if (!std::exchange(is_running_, false)) return;
   commons_.account.earn((followed_ > 0 ? kTimeOfSurvey : 0ms) - named_ * kCostOfPage);
-  has_failed_ = followed_ == 0 && commons_.account.forgives(commons_.lines.scouts);
+  if (followed_ == 0) commons_.account.failed(commons_.lines.scouts);
   release();
 }
 

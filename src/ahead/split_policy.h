@@ -71,7 +71,6 @@ class SplitPolicy {
   Counters& counters_;
   uint64_t mark_;
   bool is_running_ = false;
-  bool has_failed_ = false;
   Time started_{};
   Time last_told_{};
   Time last_event_{};

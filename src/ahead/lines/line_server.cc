@@ -22,9 +22,8 @@ constexpr uint64_t kProbesForLook = 8;
 /// One page is fetched whole for this many lines, so that pages become resident in proportion to
 /// their use. With the eviction, a page costs about as much as 50 lines.
 constexpr int64_t kLinesForPageInPlace = 1024;
-/// And one for so many waits, while that may give a better choice of pages. What stays away is then
-/// little used, or foreseen.
-constexpr uint64_t kWaitsForPage = 2;
+/// And one for so many waits. A program may have loaded its hottest table first, which has left.
+constexpr uint64_t kWaitsForPage = 4;
 /// Free memory is filled by whole runs and at once, since every page in it spares lines from then
 /// on.
 constexpr int64_t kLinesForRunInRoom = 32;
@@ -84,8 +83,7 @@ LineServer::LineServer(EventLoop& loop, Slicer& slicer, const ProcessHandle& pro
       receiver_(std::make_shared<Receiver>(*this)),
       shard_(std::make_shared<LineShard>(shared_window_,
                                          network.has_thread_for(lines) ? network.ports : nullptr)),
-      history_(resident_pages),
-      swaps_(resident_pages) {
+      history_(resident_pages) {
   if (network.has_thread_for(lines)) thread_.emplace(loop, shard_, [this] { hear(); });
 }
 
@@ -263,7 +261,6 @@ void LineServer::promote_by_count(uint64_t address, size_t lines) {
 
 void LineServer::promote_missed(uint64_t address) {
   const lines::MissHistory::Verdict verdict = history_.missed(address / kPageBytes);
-  swaps_.missed(address / kOsPageBytes);
   repeats_ += verdict.is_repeat ? 1 : 0;
   const Room room = hooks_.room();
   if (room == Room::plenty) return void(promote(address, kRunPages));
@@ -272,7 +269,7 @@ void LineServer::promote_missed(uint64_t address) {
       room == Room::some && loop_.timers().now() - last_scouted_ > LineShard::kListenFor;
   if ((verdict.is_hot || fills) && promote(address, 1)) return;
   promote_by_count(address, 1);
-  if (!swaps_.may_pay() || ++waits_ % kWaitsForPage != 0) return;
+  if (++waits_ % kWaitsForPage != 0) return;
   // A page takes its lines away, so it comes once its thread has read them.
   const uint64_t earlier =
       std::exchange(chosen_.at(waits_ / kWaitsForPage % chosen_.size()), address);

@@ -5,7 +5,6 @@
 #include "ahead/lines/absence_marks.h"
 #include "ahead/lines/line_thread.h"
 #include "ahead/stubs/miss_history.h"
-#include "ahead/stubs/swap_gain.h"
 
 namespace pagelend::pager {
 
@@ -53,7 +52,6 @@ class LineServer final : public ahead::JobLines {
   ~LineServer() override;
 
   lines::SharedWindow& window() { return window_; }
-  lines::SwapGain& swaps() { return swaps_; }
   AbsenceMarks& marks() { return marks_; }
   /// Those since the last call.
   Counts take_counts();
@@ -113,7 +111,6 @@ class LineServer final : public ahead::JobLines {
   const LineDesk::Wait* stalling_ = nullptr;
   Counts counts_;
   lines::MissHistory history_;
-  lines::SwapGain swaps_;
   /// Lines whose pages had only just missed.
   uint64_t repeats_ = 0;
   /// How much more may be fetched by lines before a page is promoted.

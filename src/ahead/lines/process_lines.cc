@@ -103,16 +103,11 @@ void ProcessLines::changing(Range range) {
 
 void ProcessLines::loading(Range page, bool fetches) {
   if (fetches) ++activity_.pages;
-  if (!server_) return;
-  server_->marks().withdraw(page);
-  for (uint64_t half = page.start; half < page.end; half += kOsPageBytes)
-    server_->swaps().comes(half / kOsPageBytes);
+  if (server_) server_->marks().withdraw(page);
 }
 
 void ProcessLines::leaving(Range page) {
-  if (!server_) return;
-  server_->marks().review(page);
-  server_->swaps().left(page.start / kOsPageBytes);
+  if (server_) server_->marks().review(page);
 }
 
 void ProcessLines::before_fetch(const Miss& /*miss*/) {
