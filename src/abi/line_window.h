@@ -79,10 +79,7 @@ struct Patch {
   /// They lie within one of the kernel's pages.
   size_t changed_bytes() const { return std::min<size_t>(length, kJumpBytes + skippable); }
   /// The bytes that it may depend on. A short load's jump ends in the code that follows.
-  size_t span() const {
-    return length + (is_short() ? std::max<size_t>(kJumpBytes - 1, follower) : 0);
-  }
-  bool is_short() const { return length < kJumpBytes + skippable; }
+  size_t span() const { return length < kJumpBytes + skippable ? length + kJumpBytes - 1 : length; }
 
   uint64_t address = 0;
   uint8_t length = 0;
@@ -90,8 +87,6 @@ struct Patch {
   uint8_t skippable = 0;
   std::array<uint8_t, kMaxBytes> original{};
   std::array<uint8_t, kMaxBytes> patched{};
-  /// The length of the next instruction, if the stub stands for that load too.
-  uint8_t follower = 0;
 };
 
 /// The daemon alone can write this. It is a sparse file, of which only the used parts take memory.

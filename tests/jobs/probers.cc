@@ -87,20 +87,6 @@ probe_and_add:
   ret
 )");
 
-// The first load's jump borrows all of the second, as in bwa.
-extern "C" uint64_t probe_by_halves(const void* cell);
-asm(R"(
-  .text
-  .balign 32
-  .globl probe_by_halves
-probe_by_halves:
-  mov (%rdi), %r8d
-  mov 4(%rdi), %r11d
-  shl $32, %r11
-  lea (%r8, %r11), %rax
-  ret
-)");
-
 // Each of these functions has 16 bytes, and starts with a load.
 extern "C" uint8_t many_probes[];
 asm(R"(
@@ -234,23 +220,6 @@ void replace_under_lines(const std::function<uint64_t(char*, uint64_t tag)>& rep
 }
 
 SCENARIO(probes) { Probers().patched().run_for(100'000); }
-
-SCENARIO(probes_by_halves) {
-  const Probers probers(filled(kTableBytes, kTableTag), probe_by_halves);
-  if (is_job())
-    wait_until([] { return *reinterpret_cast<volatile uint8_t*>(probe_by_halves) != 0x44; });
-  const auto faults = [] {
-    rusage usage{};
-    getrusage(RUSAGE_SELF, &usage);
-    return usage.ru_minflt + usage.ru_majflt;
-  };
-  // Two probes in three find their page absent.
-  wait_until([&] {
-    const long before = faults();
-    probers.run_for(6000);
-    return faults() - before < 2000;
-  });
-}
 
 SCENARIO(probes_a_mapped_file) {
   const int file = open("table", O_RDONLY);

@@ -122,9 +122,7 @@ uintptr_t original_place_of(uintptr_t instruction) {
     std::memcpy(&distance, code + length + 1, sizeof distance);
     const uintptr_t place = instruction + Patch::kJumpBytes + distance;
     const auto is_copied = [&](const Patch& patch) {
-      const size_t offset = place - patch.address;
-      return (offset == 0 || (offset == patch.length && length == patch.follower)) &&
-             std::memcmp(code, &patch.original[offset], length) == 0;
+      return patch.address == place && std::memcmp(code, patch.original.data(), length) == 0;
     };
     if (code[length] == kJump && std::ranges::any_of(placed, is_copied)) return place;
   }

@@ -22,8 +22,6 @@ constexpr uint64_t kProbesForLook = 8;
 /// One page is fetched whole for this many lines, so that pages become resident in proportion to
 /// their use. With the eviction, a page costs about as much as 50 lines.
 constexpr int64_t kLinesForPageInPlace = 1024;
-/// And one for so many waits. A program may have loaded its hottest table first, which has left.
-constexpr uint64_t kWaitsForPage = 4;
 /// Free memory is filled by whole runs and at once, since every page in it spares lines from then
 /// on.
 constexpr int64_t kLinesForRunInRoom = 32;
@@ -267,13 +265,7 @@ void LineServer::promote_missed(uint64_t address) {
   // A line that scouts name costs little, and the last room is then better left to the heap.
   const bool fills =
       room == Room::some && loop_.timers().now() - last_scouted_ > LineShard::kListenFor;
-  if ((verdict.is_hot || fills) && promote(address, 1)) return;
-  promote_by_count(address, 1);
-  if (++waits_ % kWaitsForPage != 0) return;
-  // A page takes its lines away, so it comes once its thread has read them.
-  const uint64_t earlier =
-      std::exchange(chosen_.at(waits_ / kWaitsForPage % chosen_.size()), address);
-  if (earlier != 0) promote(earlier, 1);
+  if (!((verdict.is_hot || fills) && promote(address, 1))) promote_by_count(address, 1);
 }
 
 bool LineServer::promote(uint64_t address, size_t pages) {

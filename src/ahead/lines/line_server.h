@@ -115,9 +115,6 @@ class LineServer final : public ahead::JobLines {
   uint64_t repeats_ = 0;
   /// How much more may be fetched by lines before a page is promoted.
   int64_t until_promotion_ = 0;
-  /// Addresses whose pages are soon to come, of the waits that have been counted.
-  std::array<uint64_t, 8> chosen_{};
-  uint64_t waits_ = 0;
   uint64_t probes_ = 0;
   Time last_scouted_;
   std::optional<LineThread> thread_;

@@ -24,13 +24,9 @@ std::vector<ahead::PatchedLoad> Patcher::loads() const {
   std::vector<ahead::PatchedLoad> loads;
   for (const Site& site : sites_) {
     if (!site.is_patched) continue;
-    loads.push_back({.address = site.patch.address,
-                     .length = site.patch.length,
-                     .fallback = site.fallbacks[0]});
+    loads.push_back(
+        {.address = site.patch.address, .length = site.patch.length, .fallback = site.fallback});
     std::ranges::copy(site.patch.original, loads.back().original.begin());
-    if (site.patch.follower > 0)
-      loads.push_back(
-          {.address = site.patch.address + site.patch.length, .fallback = site.fallbacks[1]});
   }
   return loads;
 }
@@ -88,9 +84,9 @@ void Patcher::patch(std::vector<HotLoad> loads, std::function<void()> done) {
 void Patcher::add_site(const HotLoad& hot, const std::function<void()>& done) {
   if (sites_.size() == lines::Window::kMaxPatches) return done();
   const lines::Load::Stub stub = hot.load.stub(hot.target, agent_);
-  const auto written = [this, hot, fallbacks = stub.fallbacks, done](bool is_written) {
+  const auto written = [this, hot, fallback = stub.fallback, done](bool is_written) {
     if (!is_written) return done();
-    sites_.push_back({hot, hot.load.patch(hot.jump, hot.target), fallbacks});
+    sites_.push_back({hot, hot.load.patch(hot.jump, hot.target), fallback});
     window_->add_patch(sites_.back().patch);
     write_jump(sites_.size() - 1, done);
   };

@@ -48,7 +48,7 @@ class Patcher {
   struct Site {
     HotLoad hot;
     lines::Patch patch;
-    std::vector<uint64_t> fallbacks;
+    uint64_t fallback = 0;
     bool is_patched = false;
   };
 

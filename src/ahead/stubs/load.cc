@@ -45,21 +45,6 @@ bool is_plain_memory(const ZydisDecodedOperand& operand) {
 }  // namespace
 
 std::optional<Load> Load::decode(uint64_t address, const Code& code) {
-  std::optional<Load> load = decode_alone(address, code);
-  if (const auto next = load ? load->follower() : std::nullopt)
-    load->follower_bytes_ = next->info_.length;
-  return load;
-}
-
-std::optional<Load> Load::follower() const {
-  Code rest{};
-  std::copy(code_.begin() + info_.length, code_.end(), rest.begin());
-  const auto next =
-      unpatched().is_short() ? decode_alone(address_ + info_.length, rest) : std::nullopt;
-  return next && info_.length + next->info_.length <= code_.size() ? next : std::nullopt;
-}
-
-std::optional<Load> Load::decode_alone(uint64_t address, const Code& code) {
   Load load;
   load.address_ = address;
   load.code_ = code;
@@ -117,7 +102,7 @@ std::vector<uint8_t> Load::from_stack() const {
 Patch Load::unpatched() const {
   uint8_t skippable = 0;
   while (std::ranges::count(kSkippablePrefixes, code_.at(skippable)) > 0) ++skippable;
-  return {address_, info_.length, skippable, code_, code_, follower_bytes_};
+  return {address_, info_.length, skippable, code_, code_};
 }
 
 std::vector<Load::Jump> Load::jumps() const {
@@ -126,7 +111,7 @@ std::vector<Load::Jump> Load::jumps() const {
   std::vector<Jump> jumps;
   const Patch patch = unpatched();
   if (address_ % job::kOsPageBytes + patch.changed_bytes() > job::kOsPageBytes) return jumps;
-  const size_t end = patch.is_short() ? patch.length : patch.skippable + 1;
+  const size_t end = patch.span() > patch.length ? patch.length : patch.skippable + 1;
   for (size_t prefixes = patch.skippable; prefixes < end; ++prefixes) {
     const size_t free_bits = 8 * std::min<size_t>(info_.length - prefixes - 1, sizeof(int32_t));
     int32_t distance = 0;

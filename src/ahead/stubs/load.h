@@ -25,8 +25,8 @@ class Load {
   };
   struct Stub {
     std::vector<uint8_t> code;
-    /// The addresses of its plain copies of the load, and of the follower if there is one.
-    std::vector<uint64_t> fallbacks;
+    /// The address of its plain copy of the load.
+    uint64_t fallback;
   };
   struct Agent {
     /// The addresses, in the process, of its Window, its stacks and the agent's `use_lines`.
@@ -56,9 +56,6 @@ class Load {
   static constexpr size_t kJumpBytes = Patch::kJumpBytes;
 
   Load() = default;
-  static std::optional<Load> decode_alone(uint64_t address, const Code& code);
-  /// A load that follows a short one lends it bytes, and so can get no jump of its own.
-  std::optional<Load> follower() const;
   bool is_movable() const;
   Patch unpatched() const;
   /// The same instruction with its operand in a StubFrame at the top of the stack. Empty if there
@@ -70,7 +67,6 @@ class Load {
   ZydisDecodedInstruction info_{};
   std::array<ZydisDecodedOperand, ZYDIS_MAX_OPERAND_COUNT> operands_{};
   size_t memory_ = 0;
-  uint8_t follower_bytes_ = 0;
 };
 
 }  // namespace pagelend::lines

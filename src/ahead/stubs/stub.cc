@@ -150,8 +150,6 @@ class StubWriter : public Xbyak::CodeGenerator {
 
 }  // namespace
 
-// The follower's stub comes next, and is entered only after a line has been read. Otherwise the
-// page is there by then.
 Load::Stub Load::stub(uint64_t target, Agent agent) const {
   const uint64_t next = address_ + info_.length;
   std::vector<uint8_t> bytes(job::kOsPageBytes);
@@ -160,7 +158,6 @@ Load::Stub Load::stub(uint64_t target, Agent agent) const {
   Xbyak::Label present;
   Xbyak::Label plain;
   Xbyak::Label refused;
-  Xbyak::Label end;
 
   code.check_map(absent);
   code.L(present);
@@ -179,19 +176,14 @@ Load::Stub Load::stub(uint64_t target, Agent agent) const {
   const std::vector<uint8_t> moved = from_stack();
   code.db(moved.data(), moved.size());
   code.leave_stack();
-  const std::optional<Load> second = follower_bytes_ > 0 ? follower() : std::nullopt;
-  second ? code.jmp(end, StubWriter::T_NEAR) : code.jump_to(next);
+  code.jump_to(next);
 
   code.L(refused);
   code.load_registers();
   code.leave_stack();
   code.jmp(plain, StubWriter::T_NEAR);
-  code.L(end);
-  Stub whole = second ? second->stub(code.here(), agent) : Stub{};
-  whole.code.insert(whole.code.begin(), bytes.begin(),
-                    bytes.begin() + static_cast<ptrdiff_t>(code.getSize()));
-  whole.fallbacks.insert(whole.fallbacks.begin(), fallback);
-  return whole;
+  bytes.resize(code.getSize());
+  return {std::move(bytes), fallback};
 }
 
 }  // namespace pagelend::lines

@@ -77,7 +77,6 @@ def ends_on_sigterm(job, work, monkeypatch):
         "sets_a_handler_beside_many_busy_threads",
         "probes_while_many_threads_unmap",
         "probes_by_64_loads",
-        "probes_by_halves",
         "handles_a_signal_in_a_child_of_a_raw_fork",
         "has_no_room_on_its_stack",
         "probes_on_a_signal_stack",
