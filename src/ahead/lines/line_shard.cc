@@ -154,7 +154,7 @@ void LineShard::end_waits(Way way, bool is_usable) {
 }
 
 void LineShard::give_up(const Waiter& waiter) {
-  (void)desk_.lost_waits.push(waiter);
+  (void)desk_.lost_waits.push({waiter.seat, waiter.thread, waiter.address, waiter.since});
   desk_.lost_waits.publish();
   window_.wake(waiter.seat);
 }
