@@ -3,7 +3,7 @@
 **Result.** Shards read patches where they lie, and a compressed page is a kind of patch, so it is no longer written and lent each time it leaves.
 **The targets for tables that are written at random are missed.** The loop still takes over 10 µs for each page, in a profile without a peak.
 
-Unless a figure says otherwise, it is of one run on 32 cores with a load of 20 to 110 from other work. So counts and CPU mean something there, and seconds little.
+Unless a figure says otherwise, it is of one run on 32 cores with a load of 20 to 110 from other work. So counts and CPU mean something there, and seconds little. Nothing here was timed on a quiet machine.
 
 ## What binds
 
@@ -85,5 +85,5 @@ Together these three changes took the loop from 15.9 to 15.0 µs a page, in two 
 |---|---|
 | The agent makes the patch. | It would save about 5% of the loop, and 14% in jellyfish, whose victims the loop searches for words that are not zero. |
 | Compressing victims while the disk is behind | A quarter of the node absorbs 0.4 to 0.9 of it once, which is about a second of a 256 MB node's disk. |
-| Compressing for the disk and the link | A slot would no longer be a page of the file, which rewriting a segment, refills and take-overs rely on. Lenders' cells and the tags of lines have one size too. |
+| Compressing for the disk and the link | A slot would no longer be a page of the file, which rewriting a segment, refills and take-overs rely on. Lenders' cells and the tags of lines have one size too. Writes at 40% of their cost gave samtools 21 s for 24, and diamond 33 for 38, which is within the noise. |
 | Cleaning pages while the disk is idle | Not tried. |
