@@ -71,6 +71,11 @@ std::optional<Slots::Slot> Evictor::compress(PageRef page, bool is_clean, const 
   return slot;
 }
 
+Task Evictor::task_for(PageRef page) {
+  if (page->state != Page::State::clean) return Task::take_dirty;
+  return needs_push(page) || would_compress(page, true) ? Task::copy_and_drop : Task::drop;
+}
+
 void Evictor::post() {
   // Only an idle agent is asked whether it is fruitless, which ends a search among pinned pages.
   if (to_replace_ > 0 && !is_busy()) trim(std::exchange(to_replace_, 0));
@@ -96,9 +101,7 @@ void Evictor::post() {
     page->use.ordered = true;
     const bool of_file = page.chunk->file != nullptr;
     if (!of_file && orders_->distrusts_clean_pages()) space_.make_dirty(page);
-    Task task = Task::take_dirty;
-    if (page->state == Page::State::clean)
-      task = needs_push(page) || would_compress(page, true) ? Task::copy_and_drop : Task::drop;
+    const Task task = task_for(page);
     if (task != Task::drop) copied_bytes += page.range().bytes();
     if (has_stretches && !batch.empty() && (task == Task::drop || batch.back().task == Task::drop))
       bridge_to(page, batch);

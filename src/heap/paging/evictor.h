@@ -44,6 +44,7 @@ class Evictor {
 
  private:
   bool needs_push(PageRef page);
+  job::Order::Task task_for(PageRef page);
   bool would_compress(PageRef page, bool is_clean);
   std::optional<Slots::Slot> compress(PageRef page, bool is_clean, const std::byte* bytes,
                                       const Sketcher::Result* sketched);
