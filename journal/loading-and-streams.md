@@ -63,3 +63,5 @@ So the scouts' supply binds, and not orders or installs. Threads still waited 11
 
 A fault that waited for credit slept on when an order or the loop had brought its page, for up to the 100 ms after which the loop takes over. The paging simulator reported a thread that nobody woke in about one seed of 400.
 Such a fault is now served at once, and its place in the queue gives its credit back.
+
+Whether that is among the causes of waits over 50 ms is not known: `tests/promises/run full-load` has not been run on a quiet machine since.
