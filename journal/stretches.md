@@ -5,6 +5,8 @@
 [Moves bound one process](sweeps.md#what-binds-the-kernels-moves) at about 56,000 pages a second. Each takes a run of about five pages and interrupts every core that the process is using, and on Linux 6.18 all queue for one lock.
 A *stretch* is a region's clean victims with the holes between them. One call should take it.
 
+**It gains where pages are fetched ahead. The target for 64 threads that wait is still missed.**
+
 ## Options
 
 A prototype of the whole page path, on 32 quiet cores with Linux 6.18: 64 threads, a round trip of 40 µs, regions of 1 MB, one run of 1 s each.
@@ -20,7 +22,26 @@ A prototype of the whole page path, on 32 quiet cores with Linux 6.18: 64 thread
 Staging by `mremap` came first (the commit "Stage stretches of clean pages by one mremap"), because its event is unmistakable and it keeps the check. At a fast site it made 26,000 pages a second against 54,000 for moves, and 14,000 against 27,000 with skewed reads.
 Each call took about 450 µs. It needs the mapping lock for writing, and every thread that a userfaultfd wakes takes that lock for reading. I had guessed 100 µs.
 
-FIGURES
+## On running nodes
+
+`bench/run shards ROW --data heap`, on the same 32 cores with 6.18, one run of 3 s for each figure. Stretches crossed holes in every row. The host took up to 4 s of all cores' time from four runs, and 15 s from those marked †.
+
+| Thousands of pages a second | Moves | Stretches | The agent's share of the time: moves; stretches |
+|---|---|---|---|
+| A scan, fast site | 175 | **299** | 95%; 75% |
+| Scattered pages that scouts foresee, fast site | 67 | **100** | 83%; 51% |
+| 64 threads that also compute† | 29 | 41 | 98%; 84% |
+| 8 threads | 29 | 28 | 51%; 21% |
+| 64 threads | 47, 53 | **37, 38** | 98%; 53% to 60% |
+| The same at a fast site | 56 | **36** | 72%; 59% |
+| The same with skewed reads† | 28 | **13** | 99%; 60% |
+
+**So the agent no longer binds, and yet threads that wait for each page lose.** Their p99 rose from 8 to 12 ms. Two or eight threads, fewer spared newcomers, and twice the batch and credit all gave 33 to 38.
+The cause is not known. In one profile the loop was busy for three quarters of the time, and a third of that went to copying, sketching and encrypting dirty pages. So the policy may now prefer the fill's dirty regions, which have no holes, and credit then waits for the disk.
+A run of 7 s gave 35 as well, which speaks against that. The faults that are held for holes, and what shards hand back, were not counted.
+
+A stretch therefore crosses holes only while most of a process's pages come before their faults. Otherwise only runs of 12 pages are dropped in place. That rule has not been timed.
+The next steps are to leave the policy as it is and only bridge the holes, and to count where the long waits come from.
 
 ## The policy
 

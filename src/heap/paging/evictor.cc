@@ -86,7 +86,8 @@ void Evictor::post() {
   const size_t room =
       std::min(std::min(tuning.agent_buffer, most) * kPageBytes, job::Control::kBatchBytes);
   size_t copied_bytes = 0;
-  const bool has_stretches = space_.offers != nullptr && !orders_->refuses_stretches();
+  const bool has_stretches = space_.offers != nullptr && space_.residency().wants_stretches &&
+                             !orders_->refuses_stretches();
   space_.residency().loses_stretches = has_stretches;
   for (; !victims_.empty() && batch.size() + kLongestGap < job::Control::kMaxOrders &&
          copied_bytes + kPageBytes <= room;

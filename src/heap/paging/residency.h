@@ -75,7 +75,8 @@ class Residency : private Residence {
   /// Pages that were left uncharged because it was parked are charged at once, as an excess.
   void unpark();
 
-  /// The agent takes clean victims together with the holes between them.
+  /// Whether clean victims are to leave with the holes between them, and whether they do.
+  bool wants_stretches = false;
   bool loses_stretches = false;
   /// It may be null.
   PageObserver* observer = nullptr;
