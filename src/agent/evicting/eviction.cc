@@ -489,7 +489,8 @@ void Eviction::restore_protection(Victims victims, int protection) {
       return !has_failed;
     };
     // One run may need the mappings that a later one gives back.
-    if (!restore() && !restore()) damaged_ = true;
+    const bool is_restored = restore();
+    if (!is_restored && !restore()) damaged_ = true;
     for (const Victim& victim : victims) {
       const bool has_returned = was_changed(victim) && victim.fate == Fate::put_back;
       if (has_returned && victim.order->events == 0 && has_been_written(victim)) damaged_ = true;

@@ -86,8 +86,7 @@ void Evictor::post() {
   const size_t room =
       std::min(std::min(tuning.agent_buffer, most) * kPageBytes, job::Control::kBatchBytes);
   size_t copied_bytes = 0;
-  const bool has_stretches = space_.offers != nullptr && space_.residency().wants_stretches &&
-                             !orders_->refuses_stretches();
+  const bool has_stretches = crosses_holes();
   space_.residency().loses_stretches = has_stretches;
   for (; !victims_.empty() && batch.size() + kLongestGap < job::Control::kMaxOrders &&
          copied_bytes + kPageBytes <= room;
@@ -104,8 +103,7 @@ void Evictor::post() {
     if (!of_file && orders_->distrusts_clean_pages()) space_.make_dirty(page);
     const Task task = task_for(page);
     if (task != Task::drop) copied_bytes += page.range().bytes();
-    if (has_stretches && !batch.empty() && (task == Task::drop || batch.back().task == Task::drop))
-      bridge_to(page, batch);
+    if (has_stretches) bridge_to(page, task, batch);
     batch.push_back({.range = page.range(), .task = task, .of_file = of_file, .key = page.key()});
     if (page->source == Page::Source::scratch) batch.back().slot = uint32_t{page->slot};
   }
@@ -121,8 +119,14 @@ void Evictor::post() {
   orders_->post(job::Kind::evict, std::move(batch), settling());
 }
 
+bool Evictor::crosses_holes() const {
+  return space_.offers != nullptr && space_.residency().wants_stretches &&
+         !orders_->refuses_stretches();
+}
+
 // The policy gives a region's victims in the order of their keys.
-void Evictor::bridge_to(PageRef page, std::vector<Orders::Entry>& batch) {
+void Evictor::bridge_to(PageRef page, Task task, std::vector<Orders::Entry>& batch) {
+  if (batch.empty() || (task != Task::drop && batch.back().task != Task::drop)) return;
   const uint64_t gap = page.key() - batch.back().key - 1;
   if (gap > std::min(kLongestGap, page.index) || !job::is_in_arena(page.range())) return;
   for (PageRef hole{page.chunk, page.index - gap}; hole.index < page.index && hold_hole(hole);

@@ -49,8 +49,9 @@ class Evictor {
   std::optional<Slots::Slot> compress(PageRef page, bool is_clean, const std::byte* bytes,
                                       const Sketcher::Result* sketched);
   void evict_from_image(PageRef page);
+  bool crosses_holes() const;
   /// Adds orders for the holes between the batch's last victim and this one, if that joins them.
-  void bridge_to(PageRef page, std::vector<Orders::Entry>& batch);
+  void bridge_to(PageRef page, job::Order::Task task, std::vector<Orders::Entry>& batch);
   bool hold_hole(PageRef page);
   void release_hole(PageRef page);
   void offer_key(bool is_wanted);

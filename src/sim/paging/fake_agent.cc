@@ -117,7 +117,10 @@ Task FakeAgent::carry_out(std::span<Order> orders) {
 void FakeAgent::set_stretches_aside(std::span<Victim> victims) {
   const bool has_stretches = chance(process_.random(), 0.8);
   for (Victim& victim : victims) {
-    if (victim.order->task == Order::Task::hole) victim.fate = Victim::Fate::missing;
+    if (victim.order->task == Order::Task::hole) {
+      verdict_.probe("agent: hole held");
+      victim.fate = Victim::Fate::missing;
+    }
     if (victim.order->task == Order::Task::drop && process_.stripes.cover(victim.address) &&
         has_stretches)
       victim.fate = Victim::Fate::later;
