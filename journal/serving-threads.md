@@ -2,6 +2,7 @@
 
 **Result.** A busy lender with spare cores answers fetches on threads that take a request from its socket to its answer. The workers, their rings and buffers, the turnstile and the sitters are deleted.
 The hand-over of the loop's calls to another thread stays, and installs share it.
+**One lender gives 26 Gb/s, against 22 before and a target of 40. Scans on small nodes lose 30%, and warm reads of indexes up to 27%.**
 
 ## Problem
 
@@ -10,20 +11,23 @@ On the owner's side [shards](shards.md) carry 90% to 99% of a busy process's pag
 
 ## Figures
 
-**None is from a quiet machine, so 40 Gb/s is neither shown nor refuted.** These are single runs of 2 s on 32 cores at a load of about 100, where rates say little. CPU is the daemon's µs for a page.
-Serving threads were forced, since they do not come on such a machine.
+387adb7c against 2aac855b, alternated, on a VM with 32 AMD EPYC cores that ran nothing else. Its cores waited 5.8 s for the host's in the second run of the old build, and under 1 s in each other.
 
-| Row of `bench/run shards` | | Thousands of pages a second | CPU | The loop's |
-|---|---|---|---|---|
-| `serve`, the lender | Two workers | 133, 141 | 7, 7 | 3.4, 3.8 |
-| | Two serving threads | 114, 91 | 5, 6 | 0.6, 0.6 |
-| | Neither, before; after | 145; 147 | 6; 5 | 3.8; 4.6 |
-| `scan --mib 64`, an owner that reads its disk | Before | 23 | 33 | 16.5 |
-| | Batches of installs | 38 | 21 | 9.8 |
+| | With workers | Now |
+|---|---|---|
+| `shards serve`, Gb/s | 23.5, 20.0, 21.8 | **26.7, 24.5, 26.1** |
+| The lender's CPU for a page, µs; its loop's | 8, 9, 8; 2.8, 3.2, 3.0 | 6, 7, 6; 0.3, 0.3, 0.4 |
+| `micro sequential`, an owner of 64 MB, MB/s | 838, 715, 746 | **527, 532, 501** |
+| `micro index-reads`, once, MB/s: cold | 199 | 199 |
+| Warm, in a job: 1 MB; with eight threads; 64 KB; 4 KB | 1,195; 1,166; 1,232; 546 | 1,029; 911; 1,127; 468 |
+| Warm, through a mount: the same | 985; 335; 713; 129 | 721; 335; 716; 134 |
 
-At 5 to 6 µs a page, 40 Gb/s takes about four threads, and a third of the loop. But the eight owners of `serve` have 64 MB, and so now neither workers nor shards. Each would have to take a page in 13 µs, and they may bind that row first.
-The mount, reads of indexes, volumes, preloading and pushes had workers for sending, receiving and decrypting, and now have only the loop. They were not timed again.
-The gate for lenders' own jobs has nodes of 64 MB, which get no serving threads, and was not run again.
+**40 Gb/s is missed, and what has no shards is up to 30% slower,** since one thread now receives, decrypts and installs it.
+The eight owners of `serve` are such nodes. Each got about 400 MB/s, not far below the 520 of one alone, while the lender used 2.5 cores of the eight that it may. So they probably bind that row, but the lender's own limit was not measured.
+Shards on nodes of 64 MB, or a link of their own for reads of indexes, would be the next things to try.
+
+At a load of 100, where workers stay off, batches of installs took a small owner's scan from 23,000 to 38,000 pages a second, and its loop from 16.5 to 9.8 µs a page, in one run each.
+Volumes, preloading, pushes and the wait for one request were not timed. The gate for lenders' own jobs has nodes of 64 MB, which get no serving threads, and was not run again.
 
 ## Choices
 
@@ -60,4 +64,5 @@ A request for more lines than fit a packet would come in pieces, which only the 
 ## Also
 
 - **Locators** were charged after they had grown. Each part is now charged first, and a copy that has to wait for that is left to the loop meanwhile. The simulator's allowance of 20 pages for them is gone.
+  It had hidden something else: two of 1,200 paging seeds now pass the limit, by 5 and by 20 pages. The first does so by unbidden charges just after a fork. Neither is mended.
 - **ThreadSanitizer** now sees daemons with shards and serving threads, in four jobs of 3 s. It found nothing in four rounds. Scouts and lines are not among them, and it cannot see the agent's side of shared memory.
