@@ -10,6 +10,7 @@ import subprocess
 import sys
 import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from pathlib import Path
 
@@ -200,10 +201,26 @@ class Injector:
                 idle_jobs.enter_context(subprocess.Popen(command, **pipes)).stdout.readline()
                 self.cluster.kill_daemon(node, number)
             time.sleep(fault.for_s)
+            for after_s in fault.options.get("heirs_s", ()):
+                self.kill_heir(fault.nodes[0], after_s)
             self.cluster.restart(*fault.nodes)
         for volume in volumes:
             volume.crashed("daemon killed" if fault.kind in KILLS else "daemon stopped")
             volume.connect()
+
+    def kill_heirs(self, fault):
+        self.inject(dataclasses.replace(fault, kind="replace-at-once"))
+
+    def kill_heir(self, node, after_s):
+        """A daemon starts, and dies so long after it has the node's lock."""
+        wait_for(lambda: not self.cluster.daemon(node), "the last daemon to let go")
+        with ThreadPoolExecutor(1) as starter:
+            start = starter.submit(self.cluster.restart, node)
+            while not (start.done() or self.cluster.daemon(node)):
+                time.sleep(0.0005)
+            time.sleep(after_s)
+            self.cluster.kill_daemon(node)
+            self.record.note("heir", was_starting=start.exception() is not None)
 
     def hosted_bytes(self, nodes):
         status = self.cluster.nodes()

@@ -1106,7 +1106,7 @@ ROUNDS["shards-lines"] = replace(
     settings=FORCED_SHARDS,
     kinds=(*ROUNDS["shards"].kinds, *[schedule.SHARD, schedule.LINE_THREAD] * 3),
     gap_s=0.4,
-    reaches=("jobs with lines and shards",),
+    reaches=("lines that threads fetched", "line threads stopped", BY_SHARDS),
 )
 # Threads serve every lender's pages, while these are replaced, dropped and passed on.
 CHURN = (*[schedule.SERVING] * 3, *schedule.RECLAIMS, "drain", "repeat", *OF_LENDERS)
@@ -1160,6 +1160,13 @@ ROUNDS |= {
     )
     for name in STRETCHED.split()
     for plan in [ROUNDS[name]]
+}
+ROUNDS |= {
+    f"heirs-{name}": replace(
+        plan, kinds=(schedule.HEIRS,), reaches=(*plan.reaches, "daemons killed as they started")
+    )
+    for name in ("stretches-storm-shards", "storm-written-lines", "restarts-patches")
+    for plan in [replace(ROUNDS[name], settings=FORCED_SHARDS)]
 }
 STATIC = (
     "mixed reshaped pinned pool growing calls restarts shards shards-changes "

@@ -19,6 +19,7 @@ RACK, UPLINK = "kill-rack", "cut-rack"
 # name these have them.
 KILLS = ("replace-killed", "replace-at-once")
 REPLACEMENTS = (*KILLS, "replace-stopped")
+HEIRS = "kill-heirs"  # So are the next ones, while they take over. Likewise.
 SLOW = "slow"  # Lenders answer late, but in time. Only rounds that name it have it.
 # What other programs on a job's own node do to it. Only rounds that name these have them.
 ON_JOBS = ("dump", "dump-by-call", "stop-job", "stop-process", "trace")
@@ -52,7 +53,7 @@ LENGTHS_S = {
     SERVER: (0.5, 4),
     SILENCE: (1, 12),
     "stop-job": (1, 3),
-    "replace-at-once": (0, 0.02),
+    **dict.fromkeys(("replace-at-once", HEIRS), (0, 0.02)),
     SLOW: (1, 3),
     **dict.fromkeys((SHARD, LINE_THREAD, SERVING), (0.01, 0.4)),
     HAND_OVER: (0, 0.6),
@@ -81,7 +82,7 @@ class Fault:
         if self.kind in (*NEIGHBOURS, MOUNT, SCOUTS):
             return {("jobs", node) for node in self.nodes}
         parts = ["conditions"] if self.kind in (*PACKETS, SLOW) else ["process"]
-        if self.kind in (*DISKS, *DEATHS, *REPLACEMENTS, RACK, FILLED, HAND_OVER):
+        if self.kind in (*DISKS, *DEATHS, *REPLACEMENTS, HEIRS, RACK, FILLED, HAND_OVER):
             parts.append("conditions")
         return {(part, node) for part in parts for node in self.nodes}
 
@@ -97,6 +98,8 @@ def options_of(kind, draw):
         return {"one_way": draw.random() < 0.25}
     if kind == "prolog":
         return {"lead_s": draw.uniform(0, 1)}
+    if kind == HEIRS:
+        return {"heirs_s": [0.002 * 30 ** draw.random() for _ in range(draw.randint(1, 3))]}
     if kind == HAND_OVER:
         return {"then": draw.choice((None, None, "again", "demand", "kill", "SIGKILL", "SIGSTOP"))}
     if kind == OVERWRITE:
@@ -136,7 +139,7 @@ def nodes_of(kind, draw, owners, lenders, spare_owners, racks):
         return [draw.choice(owners), *draw.sample(lenders, draw.randint(1, len(lenders)))]
     if kind in (SERVING, HAND_OVER):
         return draw.sample(lenders, 1 if kind == SERVING else draw.choice((1, 1, 2, len(lenders))))
-    if kind in ("replace-at-once", LINE_THREAD, HOLDER, VOLUME_FILE, *NEIGHBOURS, *SNAPSHOTS):
+    if kind in ("replace-at-once", HEIRS, LINE_THREAD, HOLDER, VOLUME_FILE, *NEIGHBOURS, *SNAPSHOTS):
         return [draw.choice(owners)]
     if kind in (RENAME, OVERWRITE, MOUNT, SILENCE, PRELOAD, SCOUTS, SERVER, OUTAGE, FILLED, SHARD):
         return [draw.choice(owners)]

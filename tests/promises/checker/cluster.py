@@ -181,6 +181,8 @@ def check_cluster(record, excuses, verdict):
     verdict.counts["processes frozen"] = sum(e["processes"] for e in record.events("freeze"))
     verdict.counts["ignored signals sent"] = sum(e["sent"] for e in record.events("signals"))
     verdict.counts["scouts signalled"] = sum(e["processes"] for e in record.events("scouts"))
+    heirs = record.events("heir")
+    verdict.counts["daemons killed as they started"] = sum(e["was_starting"] for e in heirs)
     for event in record.events("thread"):
         verdict.counts[f"{event['what']} stopped"] += event["threads"]
     verdict.counts["files changed from outside"] = len(record.events("change"))

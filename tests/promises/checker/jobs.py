@@ -245,10 +245,9 @@ def check_report(job, verdict):
     verdict.counts["pages fetched ahead"] += report["prefetched"]
     verdict.counts["jobs that evicted"] += any(report["evictions"].values())
     verdict.counts["loads redirected"] += report["lines"]["patched_loads"]
-    if report["lines"]["fetched"] and report.get("by_shards"):
-        verdict.counts["jobs with lines and shards"] += 1
     if job["command"][0].endswith("_static"):
         verdict.counts["static jobs that evicted"] += any(report["evictions"].values())
+    verdict.counts["lines that threads fetched"] += report["lines"].get("by_thread", 0)
     verdict.counts["lines fetched"] += report["lines"]["fetched"]
     verdict.counts["jobs that evicted in a container"] += bool(
         job.get("container") and any(report["evictions"].values())
