@@ -55,6 +55,20 @@ A static program's mutexes pass no hook. Those that inherit priority do make a s
 
 A process that is killed runs no hook. If a private robust mutex lies before a shared one on its list, and is evicted, the shared one's waiters hang. That is left.
 
+## What a tester found
+
+About 130 trials compared a job with a plain run: glibc, musl, lld, static Rust, Go 1.19 and 1.26 with and without cgo, and Debian's static bash, zsh, e2fsck and QEMU.
+Then 14 programs overflowed a node of 48 MB about four times, with four lanes, while lenders and their daemon were killed. None read a wrong byte.
+
+| Fault | Cause | Now |
+|---|---|---|
+| A parent stops its child's group during the `exec`, and waits for ever to see it stop | The tracer was stopped too, and so never passed the signal on. | The tracer leaves the group. If it is stopped just then it misses the group's SIGCONT, so its parent sends one every 20 ms until it traces. |
+| A filter's SIGSYS kills a program that has a handler | The kernel does that if the signal is blocked, as all were in a hook. | It stays open. |
+| `fexecve` with O_PATH runs unpaged | The descriptor cannot be read. | It is opened again through `/proc`. |
+| A driver might read old bytes from a [stretch](stretches.md) | `ioctl` had no hook. It was a known limit, and no driver here shows it. | The request ends stretches, and is then made at its site, since it may wait. |
+
+One false trail: musl seemed to get no shards. A program that never calls `free` is linked with a simpler `malloc`, which uses the break.
+
 ## Linux 6.1
 
 On the emulated guest, with the older way of evicting and Yama at 1, static programs with glibc and musl and a busybox pipeline gave the right output at 1.5 to 3 times their node.

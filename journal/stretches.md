@@ -90,7 +90,7 @@ The kernel refuses installs on a lane from the start of the call until the agent
 
 ### Assumptions
 
-- No driver keeps a read-only reference to private memory beyond a call, unless it counts that in `VmPin` or was asked through the C library's `ioctl`. A static program's requests are not seen. **Against this, the device would read old bytes in silence.**
+- No driver keeps a read-only reference to private memory beyond a call, unless it counts that in `VmPin` or was asked through the C library's `ioctl`. A raw request is not seen. **Against this, the device would read old bytes in silence.**
 - A driver that counts, but is asked otherwise, does not take its first pin on a victim during a batch.
 - A raw `vmsplice` that began before the guard does not go on until its pages have been evicted and have come back.
 - KSM does not start, merge a page and let it be written within one batch.

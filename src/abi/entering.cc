@@ -109,10 +109,12 @@ void redirect_start(long program, const Room& room) {
   }
 }
 
-// Any signal or stop that comes before the `exec` takes its course.
+// Any signal or stop that comes before the `exec` takes its course. That needs a tracer which is
+// not stopped along with the program's group.
 int trace(void* place) {
   Room& room = *static_cast<Room*>(place);
   sys(SYS_prctl, PR_SET_PDEATHSIG, SIGKILL);
+  sys(SYS_setpgid, 0, 0);
   if (sys(SYS_getppid) != room.parent ||
       failed(sys(SYS_ptrace, PTRACE_SEIZE, room.thread, 0, PTRACE_O_TRACEEXEC))) {
     return 0;
@@ -181,7 +183,12 @@ const char* Entering::start_tracer(const char* agent) {
   tracer_ = start_task(trace, room, std::end(room->stack),
                        CLONE_VM | CLONE_PARENT_SETTID | CLONE_CHILD_CLEARTID, &room->word);
   if (failed(tracer_)) room->word = 0;
-  while (room->word == tracer_) sys(SYS_futex, &room->word, FUTEX_WAIT, tracer_, nullptr);
+  // It may have been stopped just as it left the group, and then misses the group's SIGCONT.
+  constexpr timespec kPatience{.tv_nsec = 20'000'000};
+  while (room->word == tracer_) {
+    if (sys(SYS_futex, &room->word, FUTEX_WAIT, tracer_, &kPatience) == -ETIMEDOUT)
+      sys(SYS_kill, tracer_, SIGCONT);
+  }
   sys(SYS_prctl, PR_SET_PTRACER, 0);
   if (failed(tracer_)) return kNoProcess;
   if (room->word == (tracer_ | kIsTracing)) return nullptr;

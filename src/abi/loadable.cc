@@ -8,6 +8,7 @@
 
 #include <algorithm>
 #include <array>
+#include <charconv>
 #include <cstring>
 
 #include "abi/overcommit.h"
@@ -109,10 +110,18 @@ const char* inspect(long file, int depth) {
   return inspect_path(AT_FDCWD, interpreter, depth + 1);
 }
 
+// One that was opened with O_PATH can be executed, and not read.
+const char* inspect_descriptor(int file) {
+  if ((sys(SYS_fcntl, file, F_GETFL) & O_PATH) == 0) return inspect(file, 0);
+  char path[40] = "/proc/thread-self/fd/";
+  std::to_chars(path + std::strlen(path), std::end(path), file);
+  return inspect_path(AT_FDCWD, path, 0);
+}
+
 }  // namespace
 
 const char* why_not_loadable(int folder, const char* path, int flags) {
-  if ((flags & AT_EMPTY_PATH) != 0 && *path == '\0') return inspect(folder, 0);
+  if ((flags & AT_EMPTY_PATH) != 0 && *path == '\0') return inspect_descriptor(folder);
   if (failed(sys(SYS_faccessat, folder, path, X_OK))) return nullptr;
   return inspect_path(folder, path, 0);
 }

@@ -6,6 +6,7 @@
 #include <sys/prctl.h>
 #include <sys/stat.h>
 
+#include <csignal>
 #include <cstring>
 #include <utility>
 
@@ -39,7 +40,8 @@ constexpr size_t kBytesFromThreadId = 64;
 
 // Go's stacks have no room for a hook, and a thread that ends may have unmapped its own. So hooks
 // borrow one of these, with every signal blocked: a handler may scan the stack that it runs on, or
-// never return. The first page has a word for each that is taken, and a fork wipes it.
+// never return. Only SIGSYS stays open, since a filter's trap would otherwise kill the program.
+// The first page has a word for each stack that is taken, and a fork wipes it.
 constexpr size_t kStacks = 32;
 constexpr size_t kStackBytes = 65536;
 constexpr size_t kPoolBytes = kOsPageBytes + kStacks * kStackBytes;
@@ -50,7 +52,7 @@ constexpr uint16_t kHooked[] = {
     SYS_mlock, SYS_mlock2, SYS_mlockall, SYS_munlockall, SYS_shmat, kSysMseal, SYS_mbind,
     SYS_fork, SYS_clone, SYS_clone3, SYS_execve, SYS_execveat, SYS_exit,
     SYS_futex, SYS_set_tid_address, SYS_set_robust_list,
-    SYS_io_uring_setup, SYS_io_uring_register, SYS_pidfd_getfd, SYS_close_range,
+    SYS_io_uring_setup, SYS_io_uring_register, SYS_pidfd_getfd, SYS_close_range, SYS_ioctl,
     SYS_unshare, SYS_setns, SYS_chroot, SYS_pivot_root, SYS_landlock_restrict_self,
     SYS_prctl, SYS_seccomp, SYS_getrlimit, SYS_setrlimit, SYS_prlimit64,
     SYS_setuid, SYS_setreuid, SYS_setresuid, SYS_setgid, SYS_setregid, SYS_setresgid,
@@ -145,6 +147,9 @@ bool prepare(const Frame& frame) {
       return !pages_at(a, frame.arguments[1]).overlaps({own, own + sizeof frame});
     case SYS_brk:
       return !awaits_thread_id;
+    case SYS_ioctl:
+      before_ioctl(frame.arguments[1]);
+      return false;
     case SYS_set_tid_address:
       keep_record_of_thread(a);
       return false;
@@ -219,10 +224,10 @@ extern "C" {
 // the word only in those of futexes.cc, whose bits are set in the mask. Go makes none of them.
 static_assert(SYS_rt_sigprocmask == 14 && SYS_nanosleep == 35 && SYS_exit == 60 &&
               SYS_futex == 202 && kStacks == 32 && kStackBytes == 1U << 16U &&
-              sizeof(Frame) == 104);
+              sizeof(Frame) == 104 && SIG_BLOCK == 0 && SIG_SETMASK == 2 && SIGSYS == 31);
 asm(R"(
-  .macro set_signal_mask from, to
-  mov $2, %edi
+  .macro set_signal_mask how, from, to
+  mov $\how, %edi
   lea \from, %rsi
   lea \to, %rdx
   mov $8, %r10d
@@ -266,7 +271,7 @@ pagelend_site_call:
   jnc 3f
   and $-16, %rsp
   jmp 2f
-1:set_signal_mask .Levery_signal(%rip), (%rbp)
+1:set_signal_mask 0, .Lall_but_sigsys(%rip), (%rbp)
   take_stack
 2:sub $512, %rsp
   fxsave64 (%rsp)
@@ -279,7 +284,7 @@ pagelend_site_call:
   test %rbx, %rbx
   jz 3f
   movl $0, (%rbx)
-  set_signal_mask (%rsp), 0
+  set_signal_mask 2, (%rsp), 0
 3:.irp register, rcx, rcx, rbp, rbx, rax, rdi, rsi, rdx, r10, r8, r9
   pop %\register
   .endr
@@ -288,7 +293,7 @@ pagelend_site_call:
 
 pagelend_site_exit:
   mov %edi, %ebp
-  set_signal_mask .Levery_signal(%rip), 0
+  set_signal_mask 2, .Levery_signal(%rip), 0
   take_stack
   mov %ebp, %edi
   call pagelend_on_site_exit
@@ -300,6 +305,7 @@ pagelend_site_exit:
   .section .rodata
   .balign 8
 .Levery_signal: .quad -1
+.Lall_but_sigsys: .quad ~(1 << 30)
 .Lpause: .quad 0, 100000
   .popsection
 )");

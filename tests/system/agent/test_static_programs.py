@@ -39,7 +39,10 @@ CORNERS = r"""
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
+#include <sys/ioctl.h>
 #include <sys/mman.h>
+#include <sys/prctl.h>
+#include <sys/syscall.h>
 #include <sys/wait.h>
 #include <unistd.h>
 #define EXPECT(fact) if (!(fact)) printf("not so: %s\n", #fact), exit(1)
@@ -141,6 +144,33 @@ static void mapped_index(void) {
   heap = mmap(0, kBytes, PROT_READ, MAP_PRIVATE, open("index", O_RDONLY), 0), check(0), check(0);
 }
 static void nothing(void) {}
+static void reading(void) {
+  heap = mmap(0, kBytes, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  memset(heap, 7, kBytes), check(0), check(0), check(0);
+}
+static void reading_beside_driver(void) { ioctl(-1, 0x1b01), reading(); }
+static void by_descriptor(void) {
+  fexecve(open(words[0], O_PATH | O_CLOEXEC), (char*[]){words[0], "reading", 0}, environ), exit(1);
+}
+static void stopped_groups(void) {
+  for (int left = 100, status, child; left--;) {
+    if (!(child = fork())) execl(words[0], words[0], "nothing", NULL);
+    for (setpgid(child, child);; kill(-child, SIGCONT)) {
+      usleep(50 + rand() % 600), kill(-child, SIGSTOP);
+      EXPECT(waitpid(child, &status, WUNTRACED) == child);
+      if (!WIFSTOPPED(status)) break;
+    }
+    EXPECT(status == 0);
+  }
+  reading();
+}
+static void on_trap(int unused) { _exit(7); }
+static void trapping_filter(void) {
+  // Loads the call's number, and traps if that is chroot's.
+  long code[] = {0x20, 0x01000015 | (long)SYS_chroot << 32, 6 | 3L << 48, 6 | 0x7fffL << 48};
+  signal(SIGSYS, on_trap), prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0);
+  prctl(PR_SET_SECCOMP, 2, (long[]){4, (long)code}), syscall(SYS_chroot, "/");
+}
 static void describe(void) {
   char path[256] = "";
   sigset_t waiting, blocked;
@@ -154,11 +184,12 @@ int main(int count, char** arguments) {
 #define CASE(name) if (!strcmp(words[1], #name)) name();
   CASE(robust_mutex) CASE(inheriting_mutex) CASE(detached_threads) CASE(first_thread_ends_first)
   CASE(cancelling) CASE(child_with_own_stack) CASE(many_children) CASE(static_array)
-  CASE(mapped_index) CASE(nothing) CASE(describe)
+  CASE(mapped_index) CASE(nothing) CASE(describe) CASE(reading) CASE(reading_beside_driver)
+  CASE(by_descriptor) CASE(stopped_groups) CASE(trapping_filter)
 }
 """
 CASES = """robust_mutex inheriting_mutex detached_threads first_thread_ends_first cancelling
-    child_with_own_stack many_children static_array""".split()
+    child_with_own_stack many_children static_array by_descriptor stopped_groups""".split()
 
 
 def holder(work, kind):
@@ -215,6 +246,22 @@ def test_a_corner(start_cluster, work, ordinary_user, kind, case):
     done, report = run_job(cluster, work, [program, case], **ordinary_user)
     assert (done.returncode, done.stdout, done.stderr) == (0, "", "")
     assert report["evictions"]["dirty"] > 2000 and report["peak_unpaged_bytes"] < 8 * MIB
+
+
+@pytest.mark.parametrize("kind", ["pie", "musl"])
+def test_one_that_talks_to_a_driver_goes_without_stretches(start_cluster, work, monkeypatch, kind):
+    monkeypatch.setenv("PAGELEND_LANES", "4")
+    cluster = start_cluster(5, memory="16M", disk="none", net_delay=0, always_borrow=True)
+    program = corners(work, kind)
+    for case in "reading", "reading_beside_driver":
+        done, report = run_job(cluster, work, [program, case])
+        assert (done.returncode, done.stdout) == (0, "") and report["by_shards"] > 0
+        assert (report["evicted_in_stretches"] > 0) == (case == "reading")
+
+
+def test_its_own_filter_can_trap_a_hooked_call(cluster, work):
+    done, _ = run_job(cluster, work, [corners(work), "trapping_filter"])
+    assert (done.returncode, done.stderr) == (7, "")
 
 
 def test_a_mapped_index_is_paged(cluster, work):
