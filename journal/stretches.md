@@ -78,12 +78,13 @@ A discard takes whatever is in its range. So the range must hold only pages that
 ### Whose event it is
 
 The agent announces the range, one for each lane, and the lane's reader drops the first discard with just that range. A shard can do that, so shards go on. The agent ends the announcement only once no reader is between a read and that look.
-A daemon that takes over looks again at the messages that it inherits.
+A daemon that takes over looks again at the messages that it inherits, and [wipes the agent's own where it lies](bug-stretch-after-two-deaths.md).
+A discard that fails after its event [may have emptied a part](bug-failed-discard-of-a-stretch.md).
 
 Any other discard within the range is ambiguous. It may be a raw call's. But if the mapping is split or partly unmapped during the call, the kernel reports the agent's own in parts, and to believe those would turn evicted pages into zeros.
 So the agent then reports the batch as damaged, and the job ends. Nothing is applied, served or copied to a child before that, since all of it waits for the claimed orders.
 
-That must not happen to correct programs. Hooks that split mappings wait for the batch: `mprotect`, `mlock`, `madvise` and `mbind`. A process whose code has a raw `mprotect`, or is generated, drops no stretch.
+That must not happen to correct programs. Hooks that split mappings wait for the batch: `mprotect`, `mlock`, `madvise`, `mbind` and the `prctl` that names a mapping. A process whose code has a raw `mprotect`, or is generated, drops no stretch.
 Nor does one after its first raw discard or unmap in the arena. What is left is that first call, or a split by a call that no search finds, within one stretch in the 100 µs or so that it is announced.
 
 The kernel refuses installs on a lane from the start of the call until the agent has run again. A shard waits that out, for up to 200 tries, and reads the event itself if it must.
@@ -100,4 +101,19 @@ The kernel refuses installs on a lane from the start of the call until the agent
 
 `test_stretches.py` writes into holes, forks, splits and replaces mappings, and discards by raw calls, at many moments of an eviction, and gives clean pages to a pipe.
 The simulator's agent drops stretches too, through the real inboxes, and goes on after raw calls. It found that a child could have a page that its tables took for absent. `paging/stretch-hole` and `paging/stretch-event` are its mutants.
-No test has a real driver, and none stops a daemon between a read and its look.
+`test_stretch_moments.py` kills daemons between a read and its look, and unmaps the end of a stretch during its call. No test has a real driver, or a kernel that can name mappings.
+
+## Trials by a second tester
+
+Each ran for 12 s with 56 MB on a node of 48 MB and four lanes, on Linux 7.3, and checked what it read. Nearly all dropped between 3,000 and 130,000 pages in stretches.
+
+| Beside reads and writes at random | Result |
+|---|---|
+| Hooked discards, fixed maps, `mremap`, `mprotect`, `mlock`, `mbind`, advice, threads on stacks of its own | Right |
+| `fork`, raw fork, `vfork`; raw discards and locks | Right |
+| `process_vm_writev`, `/proc/self/mem`, `O_DIRECT`, io_uring's fixed buffers | Right |
+| Some of those with a daemon killed every 1.5 s, with stops, with lines, and linked statically | Right |
+| glibc's `malloc`, jemalloc without decay, Go | Right |
+| Raw `MADV_DONTDUMP` on parts of the heap, thousands of times a second | Ended after 5 s, with the message for an ambiguous discard. Only raw `mprotect` is searched for. |
+
+Chance hit neither of the two wrong answers above. Both came from comparing the code with the argument.

@@ -81,7 +81,8 @@ void Inheritance::receive() {
         "restart_wait, and upgrade when they have finished",
         message.format, kept::kFormat));
   }
-  records_.emplace(files.at(0).get());
+  // Only Inboxes::inherit writes there.
+  records_.emplace(files.at(0).get(), PROT_READ | PROT_WRITE);
   frames_.emplace(files.at(1).get());
   std::map<int, int> numbers;
   while (!files.empty()) {

@@ -5,6 +5,7 @@
 
 #include <array>
 
+#include "cues.h"
 #include "readers.h"
 
 using namespace kit;  // NOLINT(google-build-using-namespace)
@@ -141,4 +142,26 @@ SCENARIO(overflow_and_discard_within_stretches) {
     EXPECT(hidden_call(SYS_madvise, memory + kBytes / 4, kBytes / 4, MADV_DONTNEED) == 0);
     EXPECT(holds(memory, kBytes / 4, tag) && holds(memory + kBytes / 4, kBytes / 4, 0));
   });
+}
+
+// It is told an address, and unmaps the half of a page that ends there. It needs no fault for that,
+// since the node may be stopped. Only first halves are read meanwhile.
+SCENARIO(overflow_and_unmap_where_told) {
+  EXPECT(mlockall(MCL_CURRENT) == 0);
+  char* memory = filled(kOverflow, 1);
+  const auto is_right = [=](size_t half) {
+    return *reinterpret_cast<uint64_t*>(memory + half) == word_of(1, half / 8);
+  };
+  EXPECT(holds(memory, kOverflow, 1));
+  const std::jthread reader([&](const std::stop_token& stop) {
+    for (uint64_t step = 1; !stop.stop_requested(); ++step)
+      EXPECT(is_right(word_of(2, step) % kOverflow / kPage * kPage));
+  });
+  char* end = nullptr;
+  hidden_call(SYS_munmap, end, size_t{0});
+  say_ready();
+  EXPECT(read(STDIN_FILENO, static_cast<void*>(&end), sizeof end) == sizeof end);
+  if (end != nullptr) EXPECT(hidden_call(SYS_munmap, end - kHalf, kHalf) == 0);
+  for (size_t half = 0; half < kOverflow; half += kHalf)
+    EXPECT(memory + half + kHalf == end || is_right(half));
 }

@@ -203,7 +203,7 @@ void Eviction::carry_out(std::span<Order> orders) {
     Order& order = *victims.front().order;
     const Victims halves = victims.first(order.range.bytes() / kOsPageBytes);
     const bool may_be_in_child = order.was_in_stretch != 0 && (order.events & Order::kForked) != 0;
-    order.has_rest = std::ranges::all_of(halves, has_left) && !may_be_in_child ? 0 : 1;
+    if (may_be_in_child || !std::ranges::all_of(halves, has_left)) order.has_rest = 1;
     order.state = damaged_ ? State::damaged : outcome_of(order, halves);
     victims = victims.subspan(halves.size());
   }
@@ -281,7 +281,8 @@ void Eviction::drop_stretches(Victims victims) {
     for (Victim& victim : run) {
       if (victim.fate != Fate::later) continue;
       victim.fate = dropped == Dropped::nothing ? Fate::untried : Fate::gone;
-      if (dropped == Dropped::all) victim.order->was_in_stretch = 1;
+      if (dropped != Dropped::nothing) victim.order->was_in_stretch = 1;
+      if (dropped == Dropped::some) victim.order->has_rest = 1;
     }
   };
   if (!any_is(victims, Fate::later)) return;

@@ -73,8 +73,12 @@ Dropped drop_stretch(Range range) {
   stretch.state = State::announced;
   const long result = advise(range, MADV_DONTNEED);
   await_readers(lane);
-  if (stretch.state.exchange(State::none) == State::ambiguous) return Dropped::ambiguously;
-  return failed(result) ? Dropped::nothing : Dropped::all;
+  const State seen = stretch.state.exchange(State::none);
+  if (seen == State::ambiguous) return Dropped::ambiguously;
+  if (!failed(result)) return Dropped::all;
+  // The kernel empties the start before it finds that a raw call has unmapped or locked the rest.
+  // It empties nothing before it has reported that.
+  return seen == State::heard ? Dropped::some : Dropped::nothing;
 }
 
 }  // namespace pagelend::agent

@@ -28,7 +28,12 @@ void forgo_stretches();
 /// For the agent's thread, holding Process::layout.
 bool may_drop_stretches();
 
-enum class Dropped : uint8_t { all, nothing, ambiguously };
+enum class Dropped : uint8_t {
+  all,
+  some,  ///< Any of its pages may have gone, or stayed.
+  nothing,
+  ambiguously
+};
 /// The range is within a stripe, and all of it has claimed orders. One thread at a time may do this
 /// on each lane. It waits until the node has read the event, so its caller has no MoveTurn.
 Dropped drop_stretch(Range range);

@@ -165,6 +165,8 @@ long on_prctl(int option, long a, long b, long c, long d) {
   if (option == PR_GET_DUMPABLE) return on_get_dumpable();
   if (option == PR_SET_CHILD_SUBREAPER && a != 0) before_inheriting_orphans();
   if (option == PR_SET_SECCOMP) before_own_filter();
+  // A name for a part of a mapping splits it.
+  const WithoutStretches whole(option == PR_SET_VMA ? pages_at(b, c) : Range{});
   return sys(SYS_prctl, option, option == kSetMemoryMerge ? 0 : a, b, c, d);
 }
 

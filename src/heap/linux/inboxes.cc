@@ -25,12 +25,14 @@ bool is_same(const KernelMessage& event, const kept::Event* record) {
          std::tie(event.kind, event.range, event.to, event.child);
 }
 
+// The agent's own discard is wiped in the earlier daemon's record, as that one would have done. The
+// agent is about to end its announcement, and a further daemon may yet start from the same record.
 std::vector<KernelMessage> unheard_in(const kept::Messages& earlier, const kept::Event* last,
                                       const Inbox& inbox) {
-  const std::span room(reinterpret_cast<const uffd_msg*>(earlier.messages.data()),
-                       kept::Messages::kMessages);
+  auto* const bytes = const_cast<std::byte*>(earlier.messages.data());  // NOLINT(*-const-cast)
+  const std::span room(reinterpret_cast<uffd_msg*>(bytes), kept::Messages::kMessages);
   std::vector<KernelMessage> events;
-  for (size_t place = 1; uffd_msg message : room) {
+  for (size_t place = 1; uffd_msg & message : room) {
     const bool may_be_made = place++ == earlier.hearing;
     inbox.sift(message);
     if (!is_event(message)) continue;
