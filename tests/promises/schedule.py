@@ -46,6 +46,8 @@ OUTAGE = "outage"  # An owner's link is down for longer than a lease, one way or
 # Jobs start on a third of the lenders, unannounced or after a prolog. Likewise.
 RECLAIMS = ("mass-demand", "prolog")
 FILLED = "filled-disk"  # It is full for less time than jobs wait, which excuses nothing. Likewise.
+ON_OWNER = ("replace-at-once", HEIRS, HOLDER, VOLUME_FILE, *NEIGHBOURS, *SNAPSHOTS, LINE_THREAD)
+ON_OWNER += (SHARD, RENAME, OVERWRITE, MOUNT, SILENCE, PRELOAD, SCOUTS, SERVER, OUTAGE, FILLED)
 LENGTHS_S = {
     FILLED: (0.5, 5),
     OUTAGE: (2, 6),
@@ -139,9 +141,7 @@ def nodes_of(kind, draw, owners, lenders, spare_owners, racks):
         return [draw.choice(owners), *draw.sample(lenders, draw.randint(1, len(lenders)))]
     if kind in (SERVING, HAND_OVER):
         return draw.sample(lenders, 1 if kind == SERVING else draw.choice((1, 1, 2, len(lenders))))
-    if kind in ("replace-at-once", HEIRS, LINE_THREAD, HOLDER, VOLUME_FILE, *NEIGHBOURS, *SNAPSHOTS):
-        return [draw.choice(owners)]
-    if kind in (RENAME, OVERWRITE, MOUNT, SILENCE, PRELOAD, SCOUTS, SERVER, OUTAGE, FILLED, SHARD):
+    if kind in ON_OWNER:
         return [draw.choice(owners)]
     if kind in PARTITIONS + PACKETS:
         return draw.sample(everyone, draw.randint(1, len(everyone) // 2))
