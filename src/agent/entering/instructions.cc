@@ -1,5 +1,7 @@
 #include "agent/entering/instructions.h"
 
+#include <sys/syscall.h>
+
 #include <algorithm>
 #include <array>
 #include <cstring>
@@ -181,6 +183,30 @@ constexpr uint8_t kMovesOfGo[] = {0x49, 0x89, 0xf2, 0x48, 0x89, 0xfa,
 // whether the thread is just there, so it must not be in a stub. None of them is about memory.
 constexpr uint8_t kCancellable[] = {0x49, 0x89, 0xfb, 0x48, 0x89, 0xf0};
 
+/// The offset to which the instruction at `place` leads, if it is a direct call.
+std::optional<size_t> called_at(Code section, size_t place) {
+  int32_t distance = 0;
+  if (place + kJumpBytes > section.size() || section[place] != 0xe8) return std::nullopt;
+  std::memcpy(&distance, &section[place + 1], sizeof distance);
+  return place + kJumpBytes + distance;
+}
+
+// Before 2.41, glibc has such a call between one to a function that allows cancelling at any
+// instruction, and one to its neighbour, which ends that. The unwinder knows no stub, and would
+// skip the thread's destructors.
+bool allows_cancelling(Code section, size_t from, size_t at) {
+  constexpr size_t kReach = 48;
+  constexpr size_t kNeighbourBytes = 256;
+  std::optional<size_t> before;
+  for (size_t bytes = 1; bytes > 0 && from < std::min(at + kReach, section.size()); from += bytes) {
+    const std::optional<size_t> called = called_at(section, from);
+    if (called && from > at) return before && *called - *before - 1 < kNeighbourBytes;
+    if (called) before = called;
+    bytes = decode(section.subspan(from)).bytes;
+  }
+  return false;
+}
+
 }  // namespace
 
 Instruction decode(Code code) { return Reader(code).read(); }
@@ -213,6 +239,8 @@ std::optional<Site> site_at(Code section, size_t at) {
   if (place != at) return std::nullopt;
   site.likely_number = registers.last_constants[0];
   if (registers.number == Registers::Load::constant) site.number = site.likely_number;
+  if (site.number == SYS_futex || site.number == SYS_ioctl)
+    is_cancellable |= allows_cancelling(section, sure, at);
   if (registers.number == Registers::Load::nothing || is_cancellable ||
       site.movable_bytes > kMostMovedBytes)
     site.movable_bytes = 0;

@@ -82,6 +82,33 @@ bool is_second_agent(long flags, long fd) {
          agent.st_dev == file.st_dev && agent.st_ino == file.st_ino;
 }
 
+/// Where mappings with MAP_STACK end, or 0. Their tops are never paged, so a thread's id there
+/// needs no pin, which would have a process paged although it fits.
+constinit std::array<std::atomic<uintptr_t>, 512> stack_ends{};
+
+Range top_below(uintptr_t end) { return {end - job::kStackTopBytes, end}; }
+
+bool is_in_top_of_stack(uintptr_t address) {
+  return std::ranges::any_of(
+      stack_ends, [=](uintptr_t end) { return end != 0 && top_below(end).contains(address); });
+}
+
+// Call it before the program learns the result.
+void follow_stacks(long number, const long* given, long result) {
+  if (failed(result) || (number != SYS_mmap && number != SYS_mremap && number != SYS_munmap))
+    return;
+  const Range changed =
+      pages_at(number == SYS_munmap ? given[0] : result, given[number == SYS_mremap ? 2 : 1]);
+  bool is_new = number == SYS_mmap && given[3] == (MAP_PRIVATE | MAP_ANONYMOUS | MAP_STACK) &&
+                changed.bytes() >= job::kStackTopBytes;
+  for (std::atomic<uintptr_t>& place : stack_ends) {
+    uintptr_t end = place;
+    if (end != 0 && top_below(end).overlaps(changed) && place.compare_exchange_strong(end, 0))
+      end = 0;
+    if (is_new && end == 0) is_new = !place.compare_exchange_strong(end, changed.end);
+  }
+}
+
 /// Of the calling thread, or 0.
 uintptr_t thread_id_address() {
   uintptr_t address = 0;
@@ -108,7 +135,8 @@ Frame* on_any_clone(Frame* frame, clone_args request) {
     if ((flags & CLONE_VFORK) != 0) return before_new_namespaces(static_cast<long>(flags)), frame;
     before_clone(flags, 0);
     // glibc has a thread's id at the top of its stack, and musl has one word for all.
-    if (flags != request.flags && request.child_tid != 0 && request.child_tid != first_thread_id)
+    if (flags != request.flags && request.child_tid != 0 && request.child_tid != first_thread_id &&
+        !is_in_top_of_stack(request.child_tid))
       on_thread_stack(sys(SYS_gettid), request.child_tid + kBytesFromThreadId);
     return frame;
   }
@@ -209,7 +237,9 @@ extern "C" {
   if (frame->rax == SYS_clone)
     return on_any_clone(frame, {.flags = given[0], .child_tid = given[3], .stack = given[1]});
   if (!prepare(*frame)) return frame;
-  frame->rax = call_hook(*frame, is_taken);
+  const long result = call_hook(*frame, is_taken);
+  follow_stacks(frame->rax, frame->arguments, result);
+  frame->rax = result;
   frame->is_done = 1;
   return frame;
 }

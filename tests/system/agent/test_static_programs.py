@@ -164,6 +164,21 @@ static void stopped_groups(void) {
   }
   reading();
 }
+static void beside_thread(void) {
+  pthread_t thread;
+  pthread_barrier_init(&both, 0, 2), pthread_create(&thread, 0, meet, 0);
+  memset(malloc(4 << 20), 7, 4 << 20), meet(0), pthread_join(thread, 0);
+}
+static void* evict_own_record(void* unused) { return check(0), check(0), NULL; }
+static void own_stack_in_place_of_one(void) {
+  pthread_t thread;
+  pthread_attr_t kind;
+  const int flags = MAP_PRIVATE | MAP_ANONYMOUS, access = PROT_READ | PROT_WRITE;
+  char* stack = mmap(0, 1 << 20, access, flags | MAP_STACK, -1, 0);
+  overflow(), mmap(stack, 1 << 20, access, flags | MAP_FIXED, -1, 0);
+  pthread_attr_init(&kind), pthread_attr_setstack(&kind, stack, 1 << 20);
+  EXPECT(!pthread_create(&thread, &kind, evict_own_record, 0) && !pthread_join(thread, 0));
+}
 static void on_trap(int unused) { _exit(7); }
 static void trapping_filter(void) {
   // Loads the call's number, and traps if that is chroot's.
@@ -185,11 +200,13 @@ int main(int count, char** arguments) {
   CASE(robust_mutex) CASE(inheriting_mutex) CASE(detached_threads) CASE(first_thread_ends_first)
   CASE(cancelling) CASE(child_with_own_stack) CASE(many_children) CASE(static_array)
   CASE(mapped_index) CASE(nothing) CASE(describe) CASE(reading) CASE(reading_beside_driver)
-  CASE(by_descriptor) CASE(stopped_groups) CASE(trapping_filter)
+  CASE(by_descriptor) CASE(stopped_groups) CASE(trapping_filter) CASE(beside_thread)
+  CASE(own_stack_in_place_of_one)
 }
 """
 CASES = """robust_mutex inheriting_mutex detached_threads first_thread_ends_first cancelling
-    child_with_own_stack many_children static_array by_descriptor stopped_groups""".split()
+    child_with_own_stack many_children static_array by_descriptor
+    stopped_groups own_stack_in_place_of_one""".split()
 
 
 def holder(work, kind):
@@ -257,6 +274,41 @@ def test_one_that_talks_to_a_driver_goes_without_stretches(start_cluster, work, 
         done, report = run_job(cluster, work, [program, case])
         assert (done.returncode, done.stdout) == (0, "") and report["by_shards"] > 0
         assert (report["evicted_in_stretches"] > 0) == (case == "reading")
+
+
+def test_one_that_fits_is_not_paged_for_a_thread(start_cluster, work):
+    done, report = run_job(start_cluster(1, memory="64M"), work, [corners(work), "beside_thread"])
+    assert (done.returncode, report["processes"], report["faults"]["local"]) == (0, 1, 0)
+
+
+# Its waits end at once, so many a signal comes just before the `syscall`.
+CANCELLED = """
+#include <pthread.h>
+#include <semaphore.h>
+#include <unistd.h>
+#include <atomic>
+std::atomic<int> begun, ended;
+struct Counted { Counted() { ++begun; } ~Counted() { ++ended; } };
+void* wait(void*) {
+  const Counted counted;
+  const timespec past{1, 0};
+  sem_t never;
+  for (sem_init(&never, 0, 0);;) sem_timedwait(&never, &past);
+}
+int main() {
+  for (pthread_t thread; begun < 2000 && begun == ended; pthread_join(thread, 0)) {
+    for (pthread_create(&thread, 0, wait, 0); begun == ended;) usleep(20);
+    pthread_cancel(thread);
+  }
+  return begun != ended;
+}
+"""
+
+
+def test_a_cancelled_thread_runs_its_destructors(cluster, work):
+    run([*COMPILERS["C++"], "-O1", "-", "-o", work / "job"], input=CANCELLED, check=True)
+    done, report = run_job(cluster, work, [work / "job"])
+    assert (done.returncode, done.stderr, report["processes"]) == (0, "", 1)
 
 
 def test_its_own_filter_can_trap_a_hooked_call(cluster, work):
