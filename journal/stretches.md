@@ -105,15 +105,16 @@ The simulator's agent drops stretches too, through the real inboxes, and goes on
 
 ## Trials by a second tester
 
-Each ran for 12 s with 56 MB on a node of 48 MB and four lanes, on Linux 7.3, and checked what it read. Nearly all dropped between 3,000 and 130,000 pages in stretches.
+Each ran for 12 s with 56 MB on a node of 48 MB and four lanes, on Linux 7.3, and checked what it read. Most dropped between 3,000 and 130,000 pages in stretches.
 
 | Beside reads and writes at random | Result |
 |---|---|
 | Hooked discards, fixed maps, `mremap`, `mprotect`, `mlock`, `mbind`, advice, threads on stacks of its own | Right |
 | `fork`, raw fork, `vfork`; raw discards and locks | Right |
-| `process_vm_writev`, `/proc/self/mem`, `O_DIRECT`, io_uring's fixed buffers | Right |
+| `vmsplice` through `syscall`, `process_vm_writev`, `/proc/self/mem`, `O_DIRECT`, io_uring's fixed buffers | Right |
 | Some of those with a daemon killed every 1.5 s, with stops, with lines, and linked statically | Right |
 | glibc's `malloc`, jemalloc without decay, Go | Right |
+| A static program that has sent a driver an `ioctl` | No stretch, against 37,000 pages without the call |
 | Raw `MADV_DONTDUMP` on parts of the heap, thousands of times a second | Ended after 5 s, with the message for an ambiguous discard. Only raw `mprotect` is searched for. |
 
 Chance hit neither of the two wrong answers above. Both came from comparing the code with the argument.

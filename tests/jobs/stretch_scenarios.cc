@@ -162,6 +162,9 @@ SCENARIO(overflow_and_unmap_where_told) {
   say_ready();
   EXPECT(read(STDIN_FILENO, static_cast<void*>(&end), sizeof end) == sizeof end);
   if (end != nullptr) EXPECT(hidden_call(SYS_munmap, end - kHalf, kHalf) == 0);
+  // Another eviction would mend the other half.
+  for (int left = end != nullptr ? 500 : 0; left > 0; --left, usleep(100))
+    EXPECT(is_right(end - kPage - memory));
   for (size_t half = 0; half < kOverflow; half += kHalf)
     EXPECT(memory + half + kHalf == end || is_right(half));
 }
