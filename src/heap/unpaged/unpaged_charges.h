@@ -44,6 +44,7 @@ class UnpagedCharges {
     count_uncharged();
   }
 
+  Quota& quota() const { return quota_; }
   bool has_uncharged() const { return uncharged_ > 0; }
 
   /// True only once for a job.

@@ -98,6 +98,23 @@ size_t UnpagedWatch::bytes_of_stack_tops(const ProcessSize& size) const {
   return std::min(size.anonymous - std::min(size.anonymous, others), threads * job::kStackTopBytes);
 }
 
+// Those that are not charged yet lie within the usual bytes, which come on top of the limit. So
+// room is made first, as for a fault. The estimate also jumps whenever many pages are leaving.
+void UnpagedWatch::charge_stack_tops() {
+  if (awaits_room_ || part_.wanted >= stack_tops_) return;
+  if (part_.charged < part_.wanted) return charges_.set(part_, stack_tops_);
+  awaits_room_ = true;
+  const auto charged = [this](Charge room) {
+    awaits_room_ = false;
+    const size_t pages = std::exchange(room, {}).pages();
+    charges_.set(part_, std::max(part_.wanted, std::min(stack_tops_, part_.wanted + pages)));
+    charge_stack_tops();
+  };
+  Quota& quota = charges_.quota();
+  const size_t pages = std::min(stack_tops_ - part_.wanted, quota.longest_run());
+  quota.charge(pages, lifetime_.guard(charged), true);
+}
+
 void UnpagedWatch::check() {
   // A discard may end while the size is read.
   const size_t in_transit = bytes_in_transit();
@@ -110,8 +127,10 @@ void UnpagedWatch::check() {
   if (!files.has_unpaid || !outside_without_files_) outside_without_files_ = outside;
   const size_t usual = std::min(kUsualBytes, *outside_without_files_);
   const size_t before = part_.charged;
-  const size_t unusual = std::max(outside - std::min(outside, usual), bytes_of_stack_tops(size));
-  charges_.set(part_, std::min(unusual, outside) / kPageBytes);
+  const size_t unusual = (outside - std::min(outside, usual)) / kPageBytes;
+  stack_tops_ = std::min(bytes_of_stack_tops(size), outside) / kPageBytes;
+  charges_.set(part_, std::max(unusual, std::min(stack_tops_, part_.wanted)));
+  charge_stack_tops();
   if (files.has_unpaid || charges_.has_uncharged()) charges_.share_nodes_excess();
   const bool may_grow = makes_raw_calls_ || files.has_unpaid || part_.charged > before + kRunPages;
   next_check_.start_in(may_grow ? kCloseInterval : kInterval);

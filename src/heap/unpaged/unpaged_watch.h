@@ -40,6 +40,7 @@ class UnpagedWatch {
   size_t bytes_outside(const ProcessSize& size, size_t paid_bytes) const;
   size_t bytes_of_stack_tops(const ProcessSize& size) const;
   bool adopts() const { return makes_raw_calls_ && !grant_.is_open(); }
+  void charge_stack_tops();
   void check();
   template <class Look, class Use>
   void look(Look look, Use use);
@@ -63,6 +64,9 @@ class UnpagedWatch {
   /// Bytes outside the pager that call for no closer look.
   size_t explained_;
   UnpagedCharges::Part part_;
+  /// In pages, as the last look estimated them.
+  size_t stack_tops_ = 0;
+  bool awaits_room_ = false;
   /// While an inspection is under way, the bytes that called for it.
   std::optional<size_t> unexplained_;
   size_t looking_ = 0;

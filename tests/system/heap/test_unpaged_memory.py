@@ -1,5 +1,6 @@
 """What a process has outside the pager is judged by /proc: neither too much nor too little."""
 
+import json
 import sys
 from pathlib import Path
 from subprocess import DEVNULL, PIPE, Popen
@@ -232,7 +233,7 @@ def test_a_process_with_many_threads_stays_within_its_limit(start_cluster, work,
     cluster = start_cluster(1, memory="16M", disk="none")
     build = ["gcc", "-pthread", "-xc", "-", "-o", work / "deep"]
     assert run(build, input=DEEP_THREADS).returncode == 0
-    job, pid = start_job(cluster, [work / "deep", first])
+    job, pid = start_job(cluster, [work / "deep", first], report=work / "report.json")
 
     def is_within_limit():
         resident = Path(f"/proc/{pid}/status").read_text().partition("RssAnon:")[2].split()[0]
@@ -241,4 +242,6 @@ def test_a_process_with_many_threads_stays_within_its_limit(start_cluster, work,
     was_within_limit = is_within_limit()
     wait_for(is_within_limit, "the node's next look", 20)
     assert job.communicate(timeout=TIMEOUT) == ("", "")
+    # Tops and code take about the 8 MiB that a process has on top, so the tops can wait for room.
+    assert json.loads((work / "report.json").read_text())["peak_excess_bytes"] < MIB
     assert was_within_limit or when == "in the end", "it was over at first"
