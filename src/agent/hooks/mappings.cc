@@ -114,6 +114,11 @@ void populate(Range mapping, int protection, int flags) {
   }
 }
 
+// A thread's stack starts without access or is large, unlike the one that posix_spawn maps.
+bool is_for_a_thread(size_t bytes, int protection, int flags) {
+  return (flags & MAP_STACK) != 0 && (protection == PROT_NONE || bytes > job::kStackTopBytes);
+}
+
 long map_memory(uintptr_t address, size_t bytes, int protection, int flags, int fd, off_t offset,
                 bool is_thread_stack) {
   if ((protection & PROT_EXEC) != 0) before_executable_memory((flags & MAP_STACK) != 0);
@@ -125,10 +130,8 @@ long map_memory(uintptr_t address, size_t bytes, int protection, int flags, int 
   const Session session;
   const bool anonymous = is_pageable(flags);
   if (!anonymous) count_shared(session, bytes);
-  // No fork may meet the attaching, so that comes before a second thread. A thread's stack starts
-  // without access or is large, unlike the one that posix_spawn maps.
-  if ((flags & MAP_STACK) != 0 && (protection == PROT_NONE || bytes > job::kStackTopBytes))
-    session.attach();
+  // No fork may meet the attaching, so that comes before a second thread.
+  if (is_for_a_thread(bytes, protection, flags)) session.attach();
   const bool adds_memory = (flags & MAP_TYPE) == MAP_PRIVATE && (protection & PROT_WRITE) != 0;
   // No thread can touch such a mapping before this hook returns.
   const bool asks_later = adds_memory && anonymous &&
