@@ -127,7 +127,10 @@ UnmapOutcome FailedUnmaps::judge(Range unmapped, const Others& others, State hoo
   const bool has_failed =
       hook != State::none || (others.are_complete && std::ranges::any_of(parts, is_proof));
   if (was_busy_ || memory_.has_event()) return UnmapOutcome::undecided;
-  if (parts.empty()) return UnmapOutcome::done;
+  // Without the hook's word the range would stay in doubt, and a raw call may grow into it.
+  const bool needs_word =
+      hook == State::under_way && others.may_grow_unseen && has_bytes_elsewhere(unmapped);
+  if (parts.empty() && !needs_word) return UnmapOutcome::done;
   if (hook == State::under_way || others.is_growing) return UnmapOutcome::undecided;
   if (has_failed) return UnmapOutcome::failed;
   // Memory that has no area keeps its present pages and gets zeros for the others, which is right

@@ -72,6 +72,10 @@ TEST_F(LateEventTest, AnUnmapHasFailedIfOneEndIsStillWatched) {
   EXPECT_EQ(unmaps.judge(range, {}, {}), UnmapOutcome::failed);
   userfault.unwatch(range);
   EXPECT_EQ(unmaps.judge(range, {}, {}), UnmapOutcome::done);
+  // Its hook is about to rule a failure out, which nothing could do after a raw growth.
+  using State = job::LayoutCall::State;
+  EXPECT_EQ(unmaps.judge(range, {}, State::under_way), UnmapOutcome::undecided);
+  EXPECT_EQ(unmaps.judge(range, {.may_grow_unseen = false}, State::under_way), UnmapOutcome::done);
   space->page_at(range.start)->use.ordered = false;
   munmap(mapping, kBytes);
 }
