@@ -153,7 +153,7 @@ void Loader::installed_by_shard(PageRef page, const PageEnded& ended, Charge cha
   const bool has_waiters = load && !load->faults.empty();
   status_.count([&](PagingCounters& counters) {
     ++(ended.fetch ? counters.remote : counters.local);
-    ++counters.by_shards;
+    if (ended.fetch || page.chunk->image) ++counters.by_shards;
     if (load && load->urgency != Urgency::fault && !ended.is_on_credit) ++counters.prefetched;
     if (!ended.fetch) return;
     if (!page->touched) ++counters.first_reads;
