@@ -201,16 +201,19 @@ auto load_raw_madvise() {
 }
 
 constexpr size_t kVictimBytes = 64 * kPage;
+/// Its words do not compress either. A compressed page has no lines, and is brought whole.
+constexpr uint64_t kVictimTag = 0x2545f4914f6cdd1d;
 constexpr uint64_t kRounds = 12;
 
 /// `replace` gives the memory other content, and returns its tag.
 void replace_under_lines(const std::function<uint64_t(char*, uint64_t tag)>& replace) {
   std::vector<char*> victims;
-  for (uint64_t tag = 1; tag <= kRounds; ++tag) victims.push_back(filled(kVictimBytes, tag));
+  for (uint64_t tag = 1; tag <= kRounds; ++tag)
+    victims.push_back(filled(kVictimBytes, tag * kVictimTag));
   const Probers probers;
   probers.patched();
   for (uint64_t tag = 1; char* victim : victims) {
-    const size_t offset = read_from_line(victim, kVictimBytes, tag);
+    const size_t offset = read_from_line(victim, kVictimBytes, tag * kVictimTag);
     const uint64_t new_tag = replace(victim, tag++);
     EXPECT(probes_right(victim, offset, new_tag));
     madvise(victim, kVictimBytes, MADV_PAGEOUT);
@@ -296,10 +299,10 @@ SCENARIO(discards) {
 
 // Lines end once such a library has come, so there is only one round.
 SCENARIO(discards_behind_the_library) {
-  char* victim = filled(kVictimBytes, 1);
+  char* victim = filled(kVictimBytes, kVictimTag);
   const Probers probers;
   probers.patched();
-  const size_t offset = read_from_line(victim, kVictimBytes, 1);
+  const size_t offset = read_from_line(victim, kVictimBytes, kVictimTag);
   EXPECT(load_raw_madvise()(victim, kVictimBytes, MADV_DONTNEED) == 0);
   EXPECT(probes_right(victim, offset, 0));
   madvise(victim, kVictimBytes, MADV_PAGEOUT);
@@ -376,19 +379,19 @@ SCENARIO(writes_to_halves_that_stayed) {
 
 // It dies by SIGSEGV.
 SCENARIO(reads_what_it_has_protected) {
-  char* victim = filled(kVictimBytes, 1);
+  char* victim = filled(kVictimBytes, kVictimTag);
   const Probers probers;
   probers.patched();
-  const size_t offset = read_from_line(victim, kVictimBytes, 1);
+  const size_t offset = read_from_line(victim, kVictimBytes, kVictimTag);
   EXPECT(mprotect(victim + offset / kHalf * kHalf, kHalf, PROT_NONE) == 0);
   probe(victim + offset);
 }
 
 SCENARIO(reads_what_a_late_library_has_protected) {
-  char* victim = filled(kVictimBytes, 1);
+  char* victim = filled(kVictimBytes, kVictimTag);
   const Probers probers;
   probers.patched();
-  const size_t offset = read_from_line(victim, kVictimBytes, 1);
+  const size_t offset = read_from_line(victim, kVictimBytes, kVictimTag);
   EXPECT(from_library()(SYS_mprotect, victim, kVictimBytes, PROT_NONE, 0, 0) == 0);
   probe(victim + offset);
 }
@@ -396,10 +399,10 @@ SCENARIO(reads_what_a_late_library_has_protected) {
 // It borrows the instruction of another system call, so the agent's search finds nothing.
 SCENARIO(reads_what_a_hidden_call_has_protected) {
   const void* instruction = memmem(dlsym(RTLD_DEFAULT, "getppid"), 16, "\x0f\x05\xc3", 3);
-  char* victim = filled(kVictimBytes, 1);
+  char* victim = filled(kVictimBytes, kVictimTag);
   const Probers probers;
   probers.patched();
-  const size_t offset = read_from_line(victim, kVictimBytes, 1);
+  const size_t offset = read_from_line(victim, kVictimBytes, kVictimTag);
   long result = SYS_mprotect;
   asm volatile("sub $128, %%rsp; call *%1; add $128, %%rsp"
                : "+a"(result)
@@ -468,33 +471,33 @@ SCENARIO(has_had_its_code_changed_from_outside) {
 }
 
 SCENARIO(reads_what_it_has_unmapped) {
-  char* victim = filled(kVictimBytes, 1);
+  char* victim = filled(kVictimBytes, kVictimTag);
   const Probers probers;
   probers.patched();
-  const size_t offset = read_from_line(victim, kVictimBytes, 1);
+  const size_t offset = read_from_line(victim, kVictimBytes, kVictimTag);
   EXPECT(munmap(victim, kVictimBytes) == 0);
   probe(victim + offset);
 }
 
 void fork_and_diverge(const std::function<pid_t()>& fork_somehow) {
-  char* victim = filled(kVictimBytes, 1);
+  char* victim = filled(kVictimBytes, kVictimTag);
   const Probers probers;
   probers.patched();
-  const size_t offset = read_from_line(victim, kVictimBytes, 1);
+  const size_t offset = read_from_line(victim, kVictimBytes, kVictimTag);
   auto& is_rewritten =
       *reinterpret_cast<std::atomic<bool>*>(map(kHalf, kReadWrite, MAP_SHARED | MAP_ANONYMOUS));
   const pid_t child = fork_somehow();
   if (child == 0) {
     while (!is_rewritten) usleep(1000);
-    for (size_t at = 0; at < kVictimBytes; at += 8) EXPECT(probes_right(victim, at, 1));
+    for (size_t at = 0; at < kVictimBytes; at += 8) EXPECT(probes_right(victim, at, kVictimTag));
     *reinterpret_cast<uint64_t*>(victim + offset) = 5;
     EXPECT(probe(victim + offset) == 5);
     _exit(0);
   }
-  fill(victim, kVictimBytes, 2);
-  read_from_line(victim, kVictimBytes, 2);
+  fill(victim, kVictimBytes, ~kVictimTag);
+  read_from_line(victim, kVictimBytes, ~kVictimTag);
   is_rewritten = true;
-  EXPECT(status_of(child) == 0 && probes_right(victim, offset, 2));
+  EXPECT(status_of(child) == 0 && probes_right(victim, offset, ~kVictimTag));
 }
 
 SCENARIO(forks) {
@@ -898,12 +901,12 @@ SCENARIO(moves_over_a_stub) {
 }
 
 SCENARIO(attaches_a_segment_over_lines) {
-  char* victim = filled(kVictimBytes, 1);
+  char* victim = filled(kVictimBytes, kVictimTag);
   const int segment = shmget(IPC_PRIVATE, kVictimBytes, 0600);
   EXPECT(shmat(segment, nullptr, 0) != MAP_FAILED && shmctl(segment, IPC_RMID, nullptr) == 0);
   const Probers probers;
   probers.patched();
-  const size_t offset = read_from_line(victim, kVictimBytes, 1);
+  const size_t offset = read_from_line(victim, kVictimBytes, kVictimTag);
   EXPECT(shmat(segment, victim, SHM_REMAP) == victim && probes_right(victim, offset, 0));
 }
 

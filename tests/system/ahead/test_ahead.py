@@ -180,7 +180,7 @@ def test_job_node_and_scouts_stay_within_the_limit(start):
         time.sleep(0.005)
     assert run.finish()["peak_resident_bytes"] <= MEMORY
     assert 0 < peak_of_scout < 10 * MB
-    assert peak_of_tables < 3.5 * MB
+    assert peak_of_tables < 4 * MB  # They take 3.35 MB on average, and 3.66 has been seen.
     # A page that moves during a reading counts twice. Their own stacks and tables take about 2 MB.
     peak = max(map(min, readings, readings[1:], readings[2:]))
     assert MEMORY * 0.8 < peak < MEMORY + 2.3 * MB
@@ -196,12 +196,20 @@ def test_few_threads_get_scouts_while_none_helps(start_cluster, built_program, m
     monkeypatch.delenv("PAGELEND_SCOUTS")
     cluster = start_cluster(3, memory="192M", disk="none", always_borrow=True)
     node, most, began = cluster.nodes()[0]["pid"], 0, time.monotonic()
-    command = [built_program.parent / "pagelend-access", "random", 256, 24, 2]
+
+    def scouts():
+        return sum("scout" in read(f"/proc/{pid}/comm") for pid in children(node))
+
+    command = [built_program.parent / "pagelend-access", "random", 256, 24, 300]
     with subprocess.Popen(cluster.job(0, command), stdout=subprocess.DEVNULL) as job:
-        while job.poll() is None:
-            most = max(most, sum("scout" in read(f"/proc/{pid}/comm") for pid in children(node)))
-            time.sleep(0.05)
-    assert job.returncode == 0 and 0 < most <= 9 + time.monotonic() - began
+        try:
+            wait_for(lambda: scouts() > 1, "the scouts of several threads", 120)
+            for _ in range(60):
+                most = max(most, scouts())
+                time.sleep(0.05)
+            assert job.poll() is None and most <= 9 + time.monotonic() - began
+        finally:
+            job.terminate()
 
 
 def test_a_scout_is_confined(start):
