@@ -46,3 +46,8 @@ One lender of 2.5 GiB with 1,959 MiB, and no mirror, on a busy machine:
 | The most that both held together | 2,131 MiB |
 
 By that rate, 160 GB take two minutes, in which mirrors serve the faults on what has not come. Receiving on several threads, or a fault's page out of turn, was not tried.
+
+## The OOM killer
+
+The courier asks to be killed first, and stays in the unit's cgroup. By systemd's default, `OOMPolicy=stop`, its death would have stopped the new daemon, on a machine that is short of memory just then.
+The unit now says `continue`. This was found in systemd's manual, and not tried under systemd.

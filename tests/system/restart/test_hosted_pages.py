@@ -60,6 +60,19 @@ def test_meanwhile_the_kernel_can_take_them_and_the_node_stays_within_its_limit(
     job.check()
 
 
+def test_the_oom_killer_takes_the_courier_first_and_systemd_lets_the_node_go_on(lending, program):
+    """By default systemd stops a unit in which any process has been killed for want of memory."""
+    cluster, job = lending
+    courier = stop_lender(cluster)
+    score = Path(f"/proc/{courier}/oom_score_adj")
+    wait_for(lambda: score.read_text() == "1000\n", "the courier to offer itself")
+    (unit,) = program.parents[1].rglob("pagelend.service")
+    assert "\nOOMPolicy=continue\n" in unit.read_text()
+    os.kill(courier, signal.SIGKILL)
+    cluster.restart(1)
+    job.check()
+
+
 def test_a_courier_that_hangs_holds_up_neither_the_daemon_nor_the_job(lending):
     cluster, job = lending
     courier = stop_lender(cluster)
