@@ -8,3 +8,5 @@ Found by reading the manual and journal of 0.4.0 against its promises.
 None of its bytes are with the node, so `FailedUnmaps::judge` lets the area go rather than end the job. The pages stay right, and are no longer counted or evicted.
 
 **Test.** `test_a_failed_unmap_leaves_no_memory_uncounted` replays both. A change to the pager gives a seed another story, so it may pass with the bug still there.
+
+**Not every "unmarked half" is this bug.** In seed 1404 the node filled the doorbell for an earlier fault, just after the agent had emptied it. The real agent then rings again. The simulator's went on with its call unheard, so a grown mapping got no area. It now rings again too.

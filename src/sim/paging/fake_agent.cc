@@ -35,6 +35,11 @@ Task FakeAgent::call(CallKind kind, Range range, pid_t thread) {
   control_->call.result = job::Call::kUnanswered;
   co_await process_.threads.yield();
   co_await process_.fault_in(FakeProcess::kDoorbell.start, false, thread);
+  if (control_->call.result != job::Call::kUnanswered) co_return;
+  // The node had filled it for an earlier fault, just before the call was opened.
+  co_await process_.discard(FakeProcess::kDoorbell);
+  co_await process_.fault_in(FakeProcess::kDoorbell.start, false, thread);
+  PL_CHECK(control_->call.result != job::Call::kUnanswered);
 }
 
 Task FakeAgent::change_layout(Range from, Range to, pid_t thread, Task change) {
