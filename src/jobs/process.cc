@@ -148,7 +148,10 @@ bool Process::admit_call(const Call& call) {
 Changes::MakeChild Process::forked(int userfaultfd) {
   const Userfault child =
       held_userfaults_.hold_child(userfaultfd, memory_.inboxes().child_lanes(), memory_.stripes());
-  return [this, child] { return make_child(child); };
+  return [this, child] {
+    forks_.room().give_way_to_tables();
+    return make_child(child);
+  };
 }
 
 // The filter comes late, so another thread may have been past it already, and a process that shares

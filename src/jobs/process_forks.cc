@@ -19,7 +19,7 @@ ProcessForks::ProcessForks(EventLoop& loop, BlockingCalls blocking, Quota& quota
       record_(record),
       advice_(space, memory, paging),
       flush_(loop.timers(), quota, space.residency(), paging.evictor()),
-      room_(loop.timers(), quota, fork_pages, space.residency()) {}
+      room_(loop.timers(), quota, fork_pages, space) {}
 
 ForkLatch& ProcessForks::add_latch(const ProcessHandle& process, Userfault latch) {
   if (latch_) return *latch_;

@@ -15,11 +15,14 @@ constexpr Duration kKeepInherited = 120s;
 constexpr size_t kMaxForks = 4;
 /// A process cannot evict while it is copied, so this part more is left free for other jobs.
 constexpr size_t kSparePart = 128;
+/// Room is held for the child's tables too, which are charged with a third more and its areas.
+/// Beyond this part, it might never be had.
+constexpr size_t kMostPartForTables = 32;
 constexpr size_t kSmallPart = 4;
 
 }  // namespace
 
-ForkRoom::ForkRoom(Timers& timers, Quota& quota, FixedPages& fork_pages, const Residency& parent)
+ForkRoom::ForkRoom(Timers& timers, Quota& quota, FixedPages& fork_pages, AddressSpace& parent)
     : timers_(timers),
       quota_(quota),
       fork_pages_(fork_pages),
@@ -61,12 +64,14 @@ bool ForkRoom::pass_to(Residency& child, std::shared_ptr<void> pause) {
 
 void ForkRoom::gather() {
   if (!ready_) return;
-  const size_t needed = std::min(forks_, kMaxForks) * parent_.size();
-  const size_t wanted = needed + needed / kSparePart;
+  const size_t needed = std::min(forks_, kMaxForks) * parent_.residency().size();
+  const size_t tables =
+      std::min(2 * parent_.table_bytes() / kPageBytes, quota_.limit() / kMostPartForTables);
+  const size_t wanted = needed + needed / kSparePart + tables;
   const size_t before = pages_;
   const bool stalled = timers_.now() - progressed_ > kMaxStall;
   // A large process that is stopped cannot shrink, so its room would come from other jobs alone.
-  if (parent_.parked() && needed > quota_.limit() / kSmallPart && !stalled) {
+  if (parent_.residency().parked() && needed > quota_.limit() / kSmallPart && !stalled) {
     set_pages(0);
     return gather_.start_in(kLookInterval);
   }
@@ -74,7 +79,8 @@ void ForkRoom::gather() {
   if (pages_ < wanted) take(quota_.try_charge(std::min(wanted - pages_, kSlicePages)));
   if (pages_ >= wanted || stalled) {
     stalled_ = pages_ < wanted;
-    set_pages(std::min(pages_, needed));
+    set_pages(std::min(pages_, needed + tables));
+    tables_ = pages_ - std::min(pages_, needed);
     expire_.start_in(kKeepRoom);
     record_->count = forks_;
     return std::exchange(ready_, {})();

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "core/base/lifetime.h"
-#include "heap/paging/residency.h"
+#include "heap/paging/address_space.h"
 
 namespace pagelend::pager {
 
@@ -10,13 +10,15 @@ namespace pagelend::pager {
 class ForkRoom {
  public:
   /// `fork_pages` counts the room for all the node's children.
-  ForkRoom(Timers& timers, Quota& quota, FixedPages& fork_pages, const Residency& parent);
+  ForkRoom(Timers& timers, Quota& quota, FixedPages& fork_pages, AddressSpace& parent);
   ForkRoom(const ForkRoom&) = delete;
   ForkRoom& operator=(const ForkRoom&) = delete;
   ~ForkRoom();
 
   /// Calls `ready` once as many pages are charged as the process still has resident.
   void make(std::function<void()> ready);
+  /// The child's tables are about to be made, which charge themselves.
+  void give_way_to_tables() { set_pages(pages_ - std::min(pages_, std::exchange(tables_, 0))); }
   /// A fork has happened, and its room passes to the child. Other threads may have made the parent
   /// larger meanwhile: `pause` is kept until the rest is charged too, and should hold up the fork.
   /// False if no room was asked for.
@@ -37,10 +39,12 @@ class ForkRoom {
   Timers& timers_;
   Quota& quota_;
   FixedPages& fork_pages_;
-  const Residency& parent_;
+  AddressSpace& parent_;
   /// Threads that are about to fork.
   size_t forks_ = 0;
   size_t pages_ = 0;
+  /// The part of those that is for tables.
+  size_t tables_ = 0;
   bool asking_ = false;
   /// No more room was to be had.
   bool stalled_ = false;

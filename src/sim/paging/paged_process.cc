@@ -23,7 +23,7 @@ PagedProcess::PagedProcess(Host& host, Slicer& slicer, Pace pace, Job job,
       advice_(slicer, job_.quota, *space_, paging_.loader(), paging_.evictor()),
       foresight_(slicer.timers(), job_.quota, *space_, memory, paging_.loader(),
                  [](uint64_t /*hint*/, bool /*is_present*/) {}),
-      fork_room_(slicer.timers(), job_.quota, job_.fork_pages, space_->residency()) {
+      fork_room_(slicer.timers(), job_.quota, job_.fork_pages, *space_) {
   process_.readable = lifetime_.guard([this] { poll(); });
   paging_.shards().use(job_.shards);
 }
@@ -135,6 +135,7 @@ Changes::MakeChild PagedProcess::forked(int userfaultfd) {
     if (lane.get() != ++expected) job_.status.fail("a child has got another's lane");
   }
   return [this, userfaultfd]() -> std::optional<Changes::Child> {
+    fork_room_.give_way_to_tables();
     PagedProcess* child = job_.add_child(userfaultfd);
     if (child == nullptr) return std::nullopt;
     return Changes::Child{child->space_.get(), [this, child] { child->inherit(*this); }};

@@ -30,7 +30,7 @@ struct ForkRoomTest : testing::Test, LiveJob {
   static constexpr uintptr_t kStart = Chunk::kMaxBytes;
   SpaceReaper reaper{node.slicer, [] {}};
   SpaceReaper::Space space = reaper.share(job.make_space(node), {});
-  ForkRoom room{timers, job.quota, node.fork_pages, space->residency()};
+  ForkRoom room{timers, job.quota, node.fork_pages, *space};
   bool ready = false;
 };
 
@@ -56,6 +56,21 @@ TEST_F(ForkRoomTest, ASmallProcessThatIsStoppedGetsItsRoomFromOthers) {
   others = {};
   ASSERT_TRUE(forks_within(5s));
   EXPECT_EQ(node.fork_pages.total(), 50);
+}
+
+TEST_F(ForkRoomTest, RoomIsMadeForTheChildsTablesToo) {
+  for (uintptr_t address = 2 * kStart; space->table_bytes() < 4 * kPageBytes; address += kStart) {
+    space->map({.range = {address, address + kStart}});
+    (void)space->page_at(address);
+  }
+  Charge others = job.quota.try_charge(job.quota.limit() - 2 * 100 - 1);
+  ask_with(100);
+  ASSERT_FALSE(forks_within(50ms));
+  others = {};
+  ASSERT_TRUE(forks_within(5s));
+  EXPECT_GE(node.fork_pages.total(), 100 + space->table_bytes() * 4 / 3 / kPageBytes);
+  room.give_way_to_tables();
+  EXPECT_EQ(node.fork_pages.total(), 100);
 }
 
 TEST_F(ForkRoomTest, AChildThatIsLargerThanItsRoomWaitsForTheRestEvenWithAnAgent) {
