@@ -8,3 +8,5 @@
 | Paging, 9002067 | A job with no raw calls holds 124 OS pages, and is charged for 122. It may have 512. | It comes 3 ms after the exit of one of its forked processes. It is untraced. |
 
 **Test.** `test_a_rare_seed_keeps_every_promise` is expected to fail.
+
+**A third kind** shows in about one paging seed of 2,000, as "276 of 256 pages are charged". No page was left to evict, so `ResidentSet::unblock` admitted the first waiter, which had asked for 32 pages. That is its way out of a deadlock, and the simulator allows only 4. Why nothing was left to evict is untraced.

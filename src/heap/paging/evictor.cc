@@ -281,6 +281,7 @@ void Evictor::settle(const Orders::Entry& order, Orders::State state, const std:
   const PageRef page = space_.table().at_key(order.key);
   page->use.ordered = false;
   if (state == Orders::State::damaged) {
+    has_lost_pages_ = true;
     status_.fail(
         "a raw system call moved, emptied, protected or forked memory in the middle of its "
         "eviction, or a store reached a read-only page then");

@@ -16,6 +16,8 @@ class Evictor {
   void use(Orders* orders) { orders_ = orders; }
   /// Takes back the agent's orders in the range. False if it is at work on one.
   bool recall(Range range) { return orders_ == nullptr || orders_->recall(range); }
+  /// Pages that count as resident may have gone. The job is being ended.
+  bool has_lost_pages() const { return has_lost_pages_; }
   bool has_abandoned(Range range) const {
     return orders_ != nullptr && orders_->has_abandoned(range);
   }
@@ -77,6 +79,7 @@ class Evictor {
   /// Keys. At most one for each resident page counts.
   std::deque<uint64_t> victims_;
   bool asked_ = false;
+  bool has_lost_pages_ = false;
   uintptr_t hand_ = 0;
   size_t refusals_ = 0;
   /// Victims that have stayed, and for which a sweep is to find others.

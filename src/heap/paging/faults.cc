@@ -52,7 +52,7 @@ Faults::Faults(Timers& timers, Quota& quota, JobStatus& status, AddressSpace& sp
 
 void Faults::serve(const Fault& fault, Charge charge) {
   if (waiting_.contains(fault) && !is_exempt(fault)) return;
-  if (loader_.is_stalled() || loader_.paused()) return hold(fault);
+  if (loader_.is_stalled() || loader_.paused() || evictor_.has_lost_pages()) return hold(fault);
   if (staging_.contains(fault.address)) return serve_staging(fault);
   const PageRef page = space_.page_at(fault.address);
   if (!page) return serve_unknown(fault);

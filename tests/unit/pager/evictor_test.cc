@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "heap/linux/userfault_memory.h"
+#include "heap/paging/faults.h"
 #include "unit/pager/live_job.h"
 
 namespace pagelend::pager {
@@ -42,6 +44,37 @@ TEST_F(SettledOrderTest, IsNotFoundAgainAfterItsPageHasBeenCut) {
   space->unmap({kPage.start, kPage.start + kOsPageBytes});
   take_over();
   EXPECT_EQ(space->page_at(kPage.start + kOsPageBytes)->state, Page::State::dirty);
+}
+
+/// Its process has no userfaultfd, so each attempt to give it zeros is a failure of the job.
+struct DamagedOrderTest : SettledOrderTest, Faults::Listener {
+  bool tries_to_give_zeros() {
+    failure.clear();
+    faults.serve({.address = kPage.start, .thread = ++thread});
+    return !failure.empty();
+  }
+
+  void unknown_memory(uintptr_t /*address*/) override {}
+  void wrote_to_file(uintptr_t /*address*/) override {}
+
+  Userfault userfault{Fd(), 1min};
+  UserfaultMemory memory{userfault, live.loop};
+  Loader loader{timers, job.quota, job.status, *space, memory};
+  Faults faults{timers, job.quota, job.status, *space, memory, loader, evictor, {}, *this};
+  pid_t thread = 0;
+};
+
+TEST_F(DamagedOrderTest, ItsPageGetsNoZerosWhileTheJobIsBeingEnded) {
+  ASSERT_TRUE(tries_to_give_zeros());
+  control->orders[0].task = job::Order::Task::take_dirty;
+  control->orders[0].state = Orders::State::damaged;
+  Orders orders(*control, *this);
+  evictor.use(&orders);
+  evictor.resume();
+  orders.finish();
+  evictor.use(nullptr);
+  ASSERT_TRUE(failure.starts_with("a raw system call")) << failure;
+  EXPECT_FALSE(tries_to_give_zeros());
 }
 
 using VictimTest = SettledOrderTest;
