@@ -119,6 +119,16 @@ bool is_for_a_thread(size_t bytes, int protection, int flags) {
   return (flags & MAP_STACK) != 0 && (protection == PROT_NONE || bytes > job::kStackTopBytes);
 }
 
+// A stand-in may lie for a moment at the address that is asked for. In the arena, a raw call may
+// just have unmapped victims there, and the agent would drop whatever has taken their place.
+template <class Map>
+long map_at_free_address(uintptr_t address, size_t bytes, Map map) {
+  if (address == 0) return map();
+  if (pages_at(address, bytes).overlaps(job::kArena) && is_arena_guarded())
+    return between_evictions(map);
+  return past_barrier(map);
+}
+
 long map_memory(uintptr_t address, size_t bytes, int protection, int flags, int fd, off_t offset,
                 bool is_thread_stack) {
   if ((protection & PROT_EXEC) != 0) before_executable_memory((flags & MAP_STACK) != 0);
@@ -145,16 +155,9 @@ long map_memory(uintptr_t address, size_t bytes, int protection, int flags, int 
     return (anonymous || may_be_paged ? map_in_arena : map_at)(address, bytes, protection, flags,
                                                                fd, offset);
   };
-  // A stand-in may lie for a moment at the address that is asked for. In the arena, a raw call may
-  // just have unmapped victims there, and the agent would drop whatever has taken their place.
-  const auto add = [=] {
-    if (pages_at(address, bytes).overlaps(job::kArena) && address != 0 && is_arena_guarded())
-      return between_evictions(map);
-    return address != 0 ? past_barrier(map) : map();
-  };
   const long start = (flags & MAP_FIXED) != 0
                          ? session.change_layout(pages_at(address, bytes), {}, map, true)
-                         : add();
+                         : map_at_free_address(address, bytes, map);
   if (failed(start)) return explain_refusal(start);
   note_mapped(pages_at(start, bytes));
   if ((flags & MAP_STACK) != 0) note_new_stack(pages_at(start, bytes));
