@@ -1,6 +1,6 @@
 # What binds the mappers, and a thread for lines
 
-**Result.** minimap2 alone on its node takes 47 to 50 s, where the target was 20. What binds it is known, and not cured. kraken2 keeps its pace without the workers.
+**Result.** minimap2 alone on its node takes 47 to 50 s, where the target was 20. What binds it is known, and not cured. Alone, kraken2 keeps its pace without the workers, but [in the large night the thread loses](#the-thread-loses-in-the-night).
 The figures are single runs of `bench/run large-job NAME --unsealed` on 32 quiet cores, whose host took at most 6 s from a run, unless they say *loaded*. No run was alternated with the earlier code, and each had one or two of the changes that were then taken out.
 All are from before a fill evicted its oldest regions.
 
@@ -47,6 +47,30 @@ On a loaded machine, three quarters of the unforeseen lines were read by two loa
 | Small nodes | No lines. The same steps on the loop. | The loop makes the steps, and every line is handed back. So there is one cache policy, and LineClient stays. |
 
 It took about 850 lines, so with [written lines](written-lines.md) gone, `src` has still grown. kraken2 is bound by its waits, 14,000 a second, and not by the thread. Several jobs on a node, where the loop was shared, were not timed.
+
+## The thread loses in the night
+
+There kraken2 takes 30 s and its mapped twin 46, against 18 and 26 in 0.5.0. **A cure is known and not yet applied:** it was found too late to be checked, and its cost to minimap2 and bwa is not measured.
+
+Each row is one run of 8ff11803 with one change, on 32 quiet cores with Linux 6.18. The host's share was not recorded. The lower rows ran only the night's first three jobs.
+
+| Change | kraken2; mapped, s | Lines awaited, thousands |
+|---|---|---|
+| None | 30; 43 | 154; 280 |
+| No failed survey is forgiven | 29; 48 | 184; 316 |
+| Lenders serve on threads however busy the cores | 28; 49 | 176; 336 |
+| No thread: the loop fetches | 23; 32 | 42; 62 |
+| None, with three jobs, twice | 26, 27; 36, 39 | 150, 172; 243, 279 |
+| The thread ignores the node's window and cap | 24; 41 | 138; 267 |
+| It always polls | 27; 41 | 173; 309 |
+| It reads its socket 16 times a step, not twice | 28; 39 | 168; 274 |
+| Eight times the room for probes | 32; 44 | 215; 337 |
+| A step every 400 µs | 41; 59 | 288; 428 |
+| Blind batches wait 3 ms more for 96 lines | 21; 30 | 86; 168 |
+| **`LinePace::kLinger` is 2 ms, not 0.5** | **19; 27** | 82; 135 |
+
+The thread fills its core, and spends 39% of it in releasing a kernel lock with interrupts off, which we take for waking lenders. It sends too many small batches, and so falls behind its scouts.
+On Linux 7.3, with one job and 15 lenders, the loss was 3% to 20%, so those trials hid it. We first blamed the forgiven surveys, and then the lenders.
 
 ## Not built
 

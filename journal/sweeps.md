@@ -136,7 +136,7 @@ Zones stay, for the time after the fill. "The newest first" does not: it gains w
 | 0.5.0 | 14.7; 680 | 225; 275 |
 | The oldest regions in a fill | 41.4; 1,518 | |
 | And zones | 35.7; 1,483 | 298; 340 |
-| And sparing what was found | See [where-the-time-goes.md](where-the-time-goes.md) | **183; 163** |
+| And sparing what was found | 16.4 in the large night, where 0.5.0 takes 19.2 | **183; 163** |
 
 - We first took the oldest-first order for what 0.5.0 did right. Its 680 MB were exactly the two later tables: it kept the BWT only because a take-over happened to list that last.
 - Sparing is a guess too. A program whose first table is dead fetches its overflow once more than it needs to.

@@ -3,6 +3,39 @@
 `bench/run night --large --time-use` and `bench/run burst` look at each job from outside, five times a second. The kernel counts a thread's computing and its waits for a core.
 The rest goes to what the thread was last seen to sleep for: a page, or a call to the node, such as a read of an index or a line. Threads that wait for each other are left out. A thread that spins for a line counts as computing.
 
+## The large night, without the workers
+
+The conditions and the limit are those of the next section. 2ac8eea6 ran in turn with 0.5.0, and every answer was right. The host took 15, 3 and 3 s from the runs of 0.5.0, and 2, 5 and 1 s from the others.
+
+| | 0.5.0 | 2ac8eea6 |
+|---|---|---|
+| Jobs an hour | 276, 299, 312 | **260, 267, 293** |
+| The night, s; its limit | 91, 84, 81; 17 | 97, 94, 86; 17 |
+| Half of the jobs had finished, s | 41, 40, 39 | 46, 52, 39 |
+| All but one; the last | 85, 76, 78; 91, 84, 81 | 86, 82, 79; 97, 94, 86 |
+| The slowest 1% of waits, ms | 5.0, 4.6, 4.9 | 5.8, 6.3, 5.5 |
+| The longest | 129, 52, 70 | 84, 76, 56 |
+
+Each job in the second pair of runs, before and after. The last column is the typical wait.
+
+| | Seconds (in RAM) | Computing | Waiting for a core | For a page | For a line or a read | Link, in | Disk | The loop | µs |
+|---|---|---|---|---|---|---|---|---|---|
+| kraken2 | 18 (3.2) | 24% | 25% | 16% | 34% | 14% | 26% | 73% | 424 |
+| | **31** | 15% | 7% | 7% | 71% | 9% | 16% | 56% | 504 |
+| kraken2, mapped | 24 (2.3) | 19% | 9% | 46% | 26% | 20% | 36% | 79% | 624 |
+| | **52** | 11% | 6% | 19% | 65% | 11% | 15% | 62% | 480 |
+| Four of those | 21 (1.0) | 10% | 4% | 59% | 27% | 13% | 7% | 78% | 1,232 |
+| | 18 | 13% | 4% | 59% | 23% | 15% | 2% | 77% | 616 |
+| bwa | 20 (3.1) | 27% | 26% | 5% | 42% | 1% | 18% | 76% | |
+| | 16 | 33% | 10% | 8% | 50% | 2% | 22% | 55% | |
+| minimap2 | 65 (6.0) | 19% | 13% | 8% | 61% | 3% | 9% | 81% | 164 |
+| | 64 | 16% | 8% | 7% | 69% | 3% | 8% | 54% | 392 |
+| Random writes | 52 (2.7) | 9% | 5% | 86% | 0% | 36% | 16% | 82% | 1,568 |
+| | 48 | 11% | 6% | 83% | 0% | 39% | 16% | 76% | 704 |
+
+The nodes still mostly wait. bwa is [cured](sweeps.md#fills-and-why-bwa-lost), and both kraken2s [lose by the thread for lines](mappers.md#the-thread-loses-in-the-night), which delays the start of the last jobs.
+Those have the most work: minimap2 [waits for lines that nobody foresaw](mappers.md), and random writes [is bound by the loop](patches-on-shards.md), although scouts foresee nine tenths of its misses. The next section is wrong about that.
+
 ## The large night, before and after shards
 
 Seven jobs on three of sixteen nodes of 1 GiB, under the test conditions, on 32 quiet cores with Linux 6.18. The builds ran in turn, three times each, and every answer was right.
