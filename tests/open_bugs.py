@@ -2,7 +2,7 @@
 
     @pytest.mark.open_bug("name", symptom=r"regular expression", race=False)
 
-The bug is that of journal/bug-name.md. Only a failure whose message has the symptom is expected.
+The bug is that of journal/bugs/name.md. Only a failure whose message has the symptom is expected.
 A test that passes has lost its bug and fails for that, unless the bug is a race.
 """
 
@@ -21,7 +21,7 @@ def judge(report, error, name, symptom, race=False):
         report.longrepr = f"The open bug {name} did not show. If it is fixed, remove its mark."
     elif report.failed and re.search(symptom, error.exconly(), re.DOTALL):
         report.outcome = "skipped"
-        report.wasxfail = f"journal/bug-{name}.md"
+        report.wasxfail = f"journal/bugs/{name}.md"
 
 
 @pytest.hookimpl(hookwrapper=True)

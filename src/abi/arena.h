@@ -1,7 +1,8 @@
 #pragma once
 
 // The arena: addresses that the kernel does not choose, and that the agent's hooks hand out.
-// jobs/mapping_rules.h says what holds there, and journal/arena.md why it lies where it does.
+// jobs/mapping_rules.h says what holds there, and journal/decisions/arena.md why it lies where it
+// does.
 
 #include <algorithm>
 #include <bit>

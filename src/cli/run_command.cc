@@ -35,12 +35,12 @@ struct RunOptions {
   /// Also pages shared memory, writable file mappings and the main stack, whose gain was not
   /// measured. It is off because nothing is then fetched ahead: a job of 9.5 GB took 172 s by swap
   /// and 45 s with the agent. Turn it on if the bulk of a program is such memory. See
-  /// journal/kernel-swap.md.
+  /// journal/decisions/kernel-swap.md.
   bool swap = false;
   /// Lets the command run while its node is down. That gains no speed, and nothing was measured.
   /// It is off because a job that needs paging would then run out of memory. Turn it on where all
   /// jobs pass through here and most fit, as Slurm's plugin does. See
-  /// journal/bug-or-unpaged-and-swap.md.
+  /// journal/bugs/or-unpaged-and-swap.md.
   bool or_unpaged = false;
   /// Slurm's plugin has started it.
   bool is_slurm_task = false;

@@ -69,11 +69,12 @@ struct Config {
   /// True: pages go to lenders even if the node's own disk is quicker, which spares that disk the
   /// reads. That gain was not measured. It is off because jobs are then slower: kraken2 on `nvme`
   /// took 7.1 to 7.9 s against 3.9 to 4.4. Turn it on where other work needs the disk, or to test
-  /// lenders. See journal/quick-disks.md.
+  /// lenders. See journal/decisions/quick-disks.md.
   bool always_borrow = false;
   /// True: it hosts as much while its own work keeps all cores busy as when they are idle. That
   /// gain was not measured. It is off because serving then slows that work by more than 3%. Turn it
-  /// on where most spare memory is on busy nodes with few cores. See journal/scheduler.md.
+  /// on where most spare memory is on busy nodes with few cores. See
+  /// journal/decisions/scheduler.md.
   bool lend_when_busy = false;
   /// The most that a job may keep on lenders unless it asks for an amount.
   std::optional<uint64_t> borrow_bytes;
@@ -96,7 +97,7 @@ struct Config {
   /// True: the agent pages jobs on a kernel without UFFDIO_MOVE, such as 6.1, where they otherwise
   /// need kernel swap. It is off because a correct program can get a wrong byte that way. Turn it
   /// on to try programs whose results you can check. See
-  /// journal/bug-old-kernels-give-wrong-bytes.md.
+  /// journal/bugs/old-kernels-give-wrong-bytes.md.
   bool page_on_old_kernel = false;
 
   /// The most Gb/s of pages that the node fetches, and that it pushes. Zero for no cap.

@@ -9,7 +9,7 @@
 namespace pagelend::pager {
 
 /// Divides a job's run into a few dozen phases, to tell how long it would take with other amounts
-/// of local memory. journal/forecast.md has the model and its errors.
+/// of local memory. journal/decisions/forecast.md has the model and its errors.
 class Timeline {
  public:
   struct Phase {

@@ -10,8 +10,8 @@ namespace pagelend::volume {
 
 /// The owner's side of one strict volume. It asks the witnesses for the newest commit, claims a
 /// term, and then has each commit noted. Those that answer a claim and those that took a note have
-/// two in common, so one of them may have been put back too. journal/strict-volumes.md has the
-/// proof. It does no I/O. Callbacks are dropped on destruction, and must not destroy it.
+/// two in common, so one of them may have been put back too. journal/decisions/strict-volumes.md
+/// has the proof. It does no I/O. Callbacks are dropped on destruction, and must not destroy it.
 class Quorum {
  public:
   static constexpr size_t kLeastWitnesses = 3;

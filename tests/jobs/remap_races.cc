@@ -1,4 +1,4 @@
-// Correct programs that race with staging by mremap: journal/bug-old-kernels-give-wrong-bytes.md.
+// Correct programs that race with staging by mremap: journal/bugs/old-kernels-give-wrong-bytes.md.
 
 #include <sys/uio.h>
 

@@ -63,7 +63,7 @@ class Shares {
  private:
   /// Fewer are not worth waking a thread.
   static constexpr size_t kLeast = 64;
-  /// More only queue for the kernel's locks: see journal/sweeps.md.
+  /// More only queue for the kernel's locks: see journal/decisions/sweeps.md.
   static constexpr size_t kMost = 3;
 
   size_t start_of(size_t share) const {

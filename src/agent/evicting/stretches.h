@@ -2,8 +2,8 @@
 
 // Each move interrupts every core that the process is using, and takes only a run of pages without
 // a hole. A discard takes a whole job::Stretch for one interruption. But it drops whatever is
-// there, and cannot tell whether the kernel still refers to that. journal/stretches.md has the
-// argument for it, with its assumptions.
+// there, and cannot tell whether the kernel still refers to that. journal/decisions/stretches.md
+// has the argument for it, with its assumptions.
 
 #include "agent/base/system.h"
 

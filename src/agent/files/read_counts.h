@@ -2,7 +2,7 @@
 
 // The kernel counts the bytes that a process reads, whichever code asks for them. The agent counts
 // those that it has seen. If the two part, a read has gone past the hooks, and no search of the
-// program's code is needed to know it. See journal/kernel-counts-unseen-reads.md.
+// program's code is needed to know it. See journal/decisions/kernel-counts-unseen-reads.md.
 
 #include <sys/wait.h>
 

@@ -24,8 +24,8 @@ void filter_at_attaching();
 bool filter_before_paging();
 
 /// Call it only once something is to rely on the arena, since a few correct programs suffer by it:
-/// see journal/arena.md. False for one that does not use the arena or has a filter of its own,
-/// unless it has inherited this one.
+/// see journal/decisions/arena.md. False for one that does not use the arena or has a filter of its
+/// own, unless it has inherited this one.
 bool guard_arena();
 bool is_arena_guarded();
 

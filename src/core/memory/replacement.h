@@ -17,7 +17,7 @@ namespace pagelend {
 /// counts in misses. A victim costs one, and earns the price of memory for as long as it is
 /// expected to stay away. Each run costs something too. The price rises and falls so that the hand
 /// takes a fixed part of what it sees. While hardly any victim returns, the oldest regions go
-/// of those that it saw come. See journal/sweeps.md.
+/// of those that it saw come. See journal/decisions/sweeps.md.
 class Replacement {
  public:
   using Victims = std::map<ResidenceId, std::vector<uint64_t>>;

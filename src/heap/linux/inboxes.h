@@ -5,7 +5,8 @@
 
 namespace pagelend::pager {
 
-/// Reads all of one process's userfaultfds as if they were one. journal/lanes.md has the argument.
+/// Reads all of one process's userfaultfds as if they were one. journal/decisions/lanes.md has the
+/// argument.
 ///
 /// Events come in the order in which the loop has read them. Those that shards have read are of no
 /// hook, so they are unmaps and discards, whose order does not matter.

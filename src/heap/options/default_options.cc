@@ -18,7 +18,7 @@ OptionRule for_every_other() {
   rule.settings[Option::scouts] = Setting::on;
   // With lines, kraken2 took 35 s in the large night, and 199 s without. They are off because a
   // program that reads its own code finds the jumps in it. Turn them on for one that probes a large
-  // table and never reads or copies its code. See journal/lines-off-by-default.md.
+  // table and never reads or copies its code. See journal/decisions/lines-off-by-default.md.
   rule.settings[Option::lines] = Setting::off;
   rule.settings[Option::images] = Setting::on;
   rule.settings[Option::imports] = Setting::on;
@@ -27,7 +27,7 @@ OptionRule for_every_other() {
 
 }  // namespace
 
-// These are Debian 12's. journal/listed-programs.md says how a build gets onto the list.
+// These are Debian 12's. journal/decisions/listed-programs.md says how a build gets onto the list.
 OptionRules default_rules() {
   return {
       // It does the work of kraken2 2.1.2-2.

@@ -112,7 +112,7 @@ void AgentDriver::queue_batch() {
 }
 
 // Each further thread costs wake-ups, and is interrupted by the others' moves. Eight were slower
-// than three: see journal/sweeps.md.
+// than three: see journal/decisions/sweeps.md.
 size_t AgentDriver::threads_wanted() {
   if (const Duration passed = timers_.now() - reviewed_; passed >= kReviewInterval) {
     const double busy = 1.0 * std::exchange(worked_, {}) / passed;

@@ -20,7 +20,8 @@ constexpr double kTooBusy = 0.5;
 constexpr double kTooIdle = 0.22;
 /// Stretches cross holes only while this share of pages comes before its fault. They then gain half
 /// as much again. For 64 threads that wait for each page they lost a quarter, perhaps only while a
-/// fill's dirty pages were leaving. Lower it once that is mended: see journal/stretches.md.
+/// fill's dirty pages were leaving. Lower it once that is mended: see
+/// journal/decisions/stretches.md.
 constexpr double kOrderedForStretches = 0.5;
 constexpr size_t kSlackReviewsToShrink = 8;
 /// Events and calls come in bursts.

@@ -6,7 +6,7 @@ namespace pagelend::pager {
 
 /// Lends a process's lanes to shards while it has enough misses that they can serve, and to as many
 /// as keep up. The loop has the lanes otherwise, and during every change. It does no I/O.
-/// journal/shards.md has the reasons.
+/// journal/decisions/shards.md has the reasons.
 class Shards {
  public:
   class Listener {

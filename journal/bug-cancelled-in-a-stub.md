@@ -1,17 +1,0 @@
-# A thread that was cancelled in a stub skipped its destructors
-
-**How it showed.** A tester cancelled threads of a static C++ program while they called `sem_timedwait` with a time that had passed. 12 of 3,000 ended without running their destructor, in silence. A lock guard would have stayed locked.
-
-**Cause.** glibc before 2.41 allows cancelling at any instruction around a call that is a cancellation point. The futex's [site](static-programs.md#finding-the-sites) was diverted, so for a few nanoseconds the thread was in a stub or in the agent.
-The program's unwinder has tables for neither, takes that for the end of the stack, and glibc then ends the thread. The only cancellation points that were left alone were those of musl and of later glibc, known by their first bytes.
-The test of cancelling had a thread that slept in `pause`, which has no hook.
-
-| Option | Verdict |
-|---|---|
-| Register tables for the stubs | A stripped program does not say where its `__register_frame` is. |
-| Divert no futex | Mutexes that inherit priority need the hook. |
-| **Leave a futex or `ioctl` alone between calls of two neighbouring functions** | That is how such a point looks, and none of them takes a mutex. It rests on the layout of glibc, and was checked with 2.17, 2.28, 2.34 and 2.36. |
-
-A program that turns asynchronous cancelling on, and then calls `madvise` or the like, still loses its destructors. POSIX does not allow that, and the manual says what happens.
-
-**Test.** `test_a_cancelled_thread_runs_its_destructors`.

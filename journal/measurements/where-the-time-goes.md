@@ -1,0 +1,126 @@
+# Where the time goes
+
+`bench/run night --large --time-use` and `bench/run burst` look at each job from outside, five times a second. The kernel counts a thread's computing and its waits for a core.
+The rest goes to what the thread was last seen to sleep for: a page, or a call to the node, such as a read of an index or a line. Threads that wait for each other are left out. A thread that spins for a line counts as computing.
+
+## The large night, without the workers
+
+The conditions and the limit are those of the next section. 2ac8eea6 ran in turn with 0.5.0, and every answer was right. The host took 15, 3 and 3 s from the runs of 0.5.0, and 2, 5 and 1 s from the others.
+
+| | 0.5.0 | 2ac8eea6 |
+|---|---|---|
+| Jobs an hour | 276, 299, 312 | **260, 267, 293** |
+| The night, s; its limit | 91, 84, 81; 17 | 97, 94, 86; 17 |
+| Half of the jobs had finished, s | 41, 40, 39 | 46, 52, 39 |
+| All but one; the last | 85, 76, 78; 91, 84, 81 | 86, 82, 79; 97, 94, 86 |
+| The slowest 1% of waits, ms | 5.0, 4.6, 4.9 | 5.8, 6.3, 5.5 |
+| The longest | 129, 52, 70 | 84, 76, 56 |
+
+Each job in the second pair of runs, before and after. The last column is the typical wait.
+
+| | Seconds (in RAM) | Computing | Waiting for a core | For a page | For a line or a read | Link, in | Disk | The loop | µs |
+|---|---|---|---|---|---|---|---|---|---|
+| kraken2 | 18 (3.2) | 24% | 25% | 16% | 34% | 14% | 26% | 73% | 424 |
+| | **31** | 15% | 7% | 7% | 71% | 9% | 16% | 56% | 504 |
+| kraken2, mapped | 24 (2.3) | 19% | 9% | 46% | 26% | 20% | 36% | 79% | 624 |
+| | **52** | 11% | 6% | 19% | 65% | 11% | 15% | 62% | 480 |
+| Four of those | 21 (1.0) | 10% | 4% | 59% | 27% | 13% | 7% | 78% | 1,232 |
+| | 18 | 13% | 4% | 59% | 23% | 15% | 2% | 77% | 616 |
+| bwa | 20 (3.1) | 27% | 26% | 5% | 42% | 1% | 18% | 76% | |
+| | 16 | 33% | 10% | 8% | 50% | 2% | 22% | 55% | |
+| minimap2 | 65 (6.0) | 19% | 13% | 8% | 61% | 3% | 9% | 81% | 164 |
+| | 64 | 16% | 8% | 7% | 69% | 3% | 8% | 54% | 392 |
+| Random writes | 52 (2.7) | 9% | 5% | 86% | 0% | 36% | 16% | 82% | 1,568 |
+| | 48 | 11% | 6% | 83% | 0% | 39% | 16% | 76% | 704 |
+
+The nodes still mostly wait. bwa is [cured](../decisions/sweeps.md#fills-and-why-bwa-lost), and both kraken2s [lose by the thread for lines](../decisions/mappers.md#the-thread-loses-in-the-night), which delays the start of the last jobs.
+Those have the most work: minimap2 [waits for lines that nobody foresaw](../decisions/mappers.md), and random writes [is bound by the loop](../decisions/patches-on-shards.md), although scouts foresee nine tenths of its misses. The next section is wrong about that.
+
+## The large night, before and after shards
+
+Seven jobs on three of sixteen nodes of 1 GiB, under the test conditions, on 32 quiet cores with Linux 6.18. The builds ran in turn, three times each, and every answer was right.
+The host took 32, 14 and 5 s from the runs of 0.5.0, and 14, 5 and 94 s from the others. That build, 5f558b78, still hid most faults from scouts while shards ran.
+
+| | 0.5.0 | Shards and sweeps |
+|---|---|---|
+| Jobs an hour | 282, 250, 286 | 261, 257, 257 |
+| The night, s | 89, 101, 88 | 97, 98, 98 |
+| **The limit,** s | 17 | 17 |
+| Half of the jobs had finished, s | 44, 41, 38 | 38, 35, 35 |
+| All but one; the last | 85, 81, 85; 89, 101, 88 | 91, 86, 97; 97, 98, 98 |
+| The slowest 1% of waits, ms | 5.8, 4.2, 4.4 | 5.6, 5.2, 7.6 |
+| The longest | 119, 66, 119 | 56, 67, 56 |
+
+The limit is a third of this sum: 27 s of the jobs in RAM, 22 s to read three indexes from disk once, and 2 s to write a table's overflow.
+
+Each job in its middle run, before and after. Shares are of the threads that were not idle, and of the job's time for its node's link and disk.
+
+| | Seconds (in RAM) | Computing | Waiting for a core | For a page | For a line or a read | Link, in | Disk | The loop |
+|---|---|---|---|---|---|---|---|---|
+| kraken2 | 19 (3.5) | 24% | 29% | 16% | 31% | 13% | 24% | 73% |
+| | 16 | 30% | 11% | 13% | 46% | 16% | 28% | 72% |
+| kraken2, mapped | 27 (2.5) | 17% | 10% | 47% | 26% | 17% | 28% | 79% |
+| | 24 | 20% | 12% | 40% | 28% | 19% | 32% | 82% |
+| Four of those | 21 (1.1) | 11% | 4% | 60% | 26% | 13% | 6% | 79% |
+| | 20 | 13% | 9% | 62% | 16% | 13% | 2% | 81% |
+| bwa | 20 (3.3) | 30% | 17% | 11% | 43% | 1% | 19% | 74% |
+| | **32** | 18% | 14% | 29% | 39% | 4% | 23% | 80% |
+| minimap2 | 67 (6.8) | 19% | 15% | 8% | 58% | 3% | 9% | 80% |
+| | 73 | 18% | 14% | 6% | 63% | 3% | 6% | 81% |
+| Random writes | 55 (3.4) | 9% | 5% | 86% | 0% | 34% | 15% | 81% |
+| | 59 | 9% | 6% | 85% | 0% | 31% | 13% | 77% |
+| MEGAHIT, which fits | 8.5 (6.8) | 84% | 16% | 0% | 0% | 0% | 0% | 12% |
+| | 8.5 | 94% | 4% | 2% | 0% | 0% | 0% | 7% |
+
+**The nodes mostly wait, for round trips.** No link or disk is over a third busy. The loop's share includes its polling. The machine spends 1,650 s of CPU, of which the programs need 152.
+
+**The last two have more work, and shards do not help either.** They start after 15 to 35 s, and then decide the night.
+
+- minimap2 waits for lines, and shards rest while a process's lines are open.
+- Random writes has eight threads with one page in flight each, at about 45,000 pages a second. That is near what eight threads can ask for at 150 µs. Only lines or scouts can shorten it.
+
+## On 500 machines, before shards
+
+**The question.** On one machine, hundreds of overflowing jobs would only wait for cores. When half of a site overflows at once, how long do half, 90% and all of its jobs take, what do they wait for, and why are the last ones last?
+
+**The size.** The brief has 800 nodes of 64 GB. No more than 500 machines were to be had. They were VMs of 2 cores, with nodes of 512 MB and `always_borrow`.
+Their network was tunnelled on their own cores, with round trips from 2 ms and about 200 MB/s. Their hosts took an eighth of the cores. So this is a far slower site than the test conditions.
+
+250 machines each began one job of 1.4 times the node, in the same second and cold, with 3% of the large night's reads. The build was f9a1a276, and it ran once.
+
+| | All | kraken2 | kraken2, mapped | minimap2 | Random writes |
+|---|---|---|---|---|---|
+| Jobs | 250 | 62 | 63 | 63 | 62 |
+| Right; cut off at 240 s; wrong | 248; 2; 0 | 62; 0; 0 | 62; 1; 0 | 62; 1; 0 | 62; 0; 0 |
+| Right, but their records were lost | 51 | 26 | 4 | 21 | 0 |
+| Seconds in RAM | 1.5 | 1.3 | 0.6 | 2.3 | 1.7 |
+| **The limit,** s | about 5 | 4.9 | 4.2 | 5.9 | 2.7 |
+| MB that came in | | 1,776 | 1,287 | 2,098 | 842 |
+| **Half had finished,** s | **99** | 119 | 94 | 111 | 51 |
+| 90% | 125 to 240 | 125 to 240 | 119 | 125 to 240 | 85 |
+| The last | over 240 | under 240 | over 240 | over 240 | 136 |
+| Threads computed | 2% | 3% | 2% | 2% | 1% |
+| waited for a core | 3% | 2% | 2% | 3% | 4% |
+| waited for a page | 77% | 68% | 46% | 69% | 95% |
+| waited for a read or a line | 19% | 27% | 50% | 26% | 0% |
+| Threads that were not idle | 3.1 | 1.0 | 1.8 | 3.8 | 7.0 |
+| The link was busy, in; out | 8%; 7% | 8%; 5% | 7%; 6% | 10%; 6% | 8%; 10% |
+| The disk was busy | 4% | 2% | 1% | 3% | 13% |
+| Cores busy, of 2; the daemon's | 1.0; 0.4 | 0.8; 0.3 | 1.0; 0.4 | 1.0; 0.4 | 1.0; 0.5 |
+| Faults from disk | 4% | 0.5% | 0.4% | 4% | 20% |
+
+A wait for a page took 3.2 ms in the median, 38 ms for the slowest 1% and 1.9 s at most.
+
+The limit is the time in RAM, and the time that the link needs for the index once, or for a table's overflow.
+The shares are of the 197 records that were kept, over their first 115 s.
+
+**The tail is known only roughly, by our own mistake.** The longest records were too large to be copied off their machines, which were given back before we noticed. Only a job that ended rightly, after about 125 s, has so long a record. Records are now shorter.
+
+**The machines mostly waited.** No core, link or disk was more than half busy, and half of the jobs took 20 times the limit.
+
+- One thread loads an index, and it came at 4 to 25 MB/s. That was the first 65 s of one minimap2's 112, and nearly all of a kraken2. At 2 to 4 ms a round trip that is only a few pages in flight. A stream's window should follow the round trip.
+- Each machine took in two to three times its index, and sent out over a gigabyte. Why was not traced.
+- The last ones were on slower machines. A job's time went with the share of its cores that its host took: the correlation was 0.92 for random writes, 0.80 for mapped kraken2 and 0.46 for minimap2, and none for loaded kraken2.
+- One mapped kraken2 had touched only 252 MB after 240 s. Its machine's counters were not kept, so a hang is not ruled out.
+
+**A lender with one core is useless there.** In a trial with eight machines, such lenders held 35 MB of 1.5 GB, and over three quarters of the faults went to disk. The tunnel filled their core, which `ServingLimit` takes for the machine's own work. With two cores they kept their pages.
