@@ -64,6 +64,16 @@ def is_small_excess(promise, case):
     return promise == NO_EXCESS and excess and int(excess[1]) < 500_000
 
 
+def judge(record, is_known):
+    """Fails for the first case that is no open bug's, and gives the others."""
+    verdict = check(record)
+    broken = broken_by(verdict)
+    unknown = [": ".join(each) for each in broken if not is_known(*each)]
+    assert not unknown, f"BROKEN {unknown[0]}\n{verdict}\nThe record is in {record.folder}"
+    shutil.rmtree(record.folder, ignore_errors=True)
+    return broken
+
+
 def play(name, faults):
     record = Record(tempfile.mkdtemp(prefix=f"promises-{name}-"))  # Where other users can reach it.
     plan = rounds.ROUNDS[name]
@@ -80,22 +90,16 @@ MAY_SHOW_IT = pytest.mark.open_bug("kernels-mappings-pass-the-limit", OPEN_BUG, 
     "name", [name if name in STRICT else pytest.param(name, marks=MAY_SHOW_IT) for name in FAULTS]
 )
 def test_promises_hold_under_faults(name):
-    verdict = check(record := play(name, FAULTS[name]))
-    broken = broken_by(verdict)
-    is_known = all(name not in STRICT and shows_open_bug(*each) for each in broken)
-    assert is_known, f"{verdict}\nThe record is in {record.folder}"
-    shutil.rmtree(record.folder, ignore_errors=True)
+    record = play(name, FAULTS[name])
+    broken = judge(record, lambda *each: name not in STRICT and shows_open_bug(*each))
     assert not broken, f"{OPEN_BUG}: {broken[0]}"
 
 
 @pytest.mark.open_bug("untraced-excesses", "it had an excess", race=True)
 @pytest.mark.parametrize("name", SHARDED)
 def test_promises_hold_while_shards_serve(name):
-    verdict = check(record := play(name, SHARDED[name]))
-    is_known = all(is_small_excess(*each) for each in broken_by(verdict))
-    assert is_known, f"{verdict}\nThe record is in {record.folder}"
-    shutil.rmtree(record.folder, ignore_errors=True)
-    assert not verdict.broken, f"it had an excess: {verdict}"
+    broken = judge(play(name, SHARDED[name]), is_small_excess)
+    assert not broken, f"it had an excess: {broken[0]}"
 
 
 @pytest.mark.parametrize("how", ["pause", "shard"])
@@ -113,10 +117,8 @@ def test_a_node_sleeps_once_its_shards_are_idle():
 def test_a_node_whose_disk_is_full_has_no_excess(tmp_path):
     plan = replace(rounds.ROUNDS["full-disks"], reaches=())
     rounds.play(plan, record := Record(tmp_path), seed=2, faults=16)
-    verdict = check(record)
-    assert all(shows_open_bug(*each) for each in broken_by(verdict)), str(verdict)
-    shutil.rmtree(record.folder, ignore_errors=True)
-    assert not verdict.broken, f"it had an excess: {verdict}"
+    broken = judge(record, shows_open_bug)
+    assert not broken, f"it had an excess: {broken[0]}"
 
 
 def test_a_fault_does_not_wait_for_a_silent_lender():

@@ -55,11 +55,13 @@ class Verdict:
             self.broken[promise] += cases
 
     def __str__(self):
-        lines = [", ".join(f"{name} {n:,}" for name, n in sorted(self.counts.items()) if n)]
-        lines += [f"  At most {value:,}: {name}" for name, value in sorted(self.maxima.items())]
+        """What is broken comes first, since a log may keep only the start."""
+        lines = []
         for promise, cases in self.broken.items():
             lines += [f"BROKEN {promise}: {case}" for case in cases[:SHOWN]]
             lines += [f"BROKEN {promise}: {len(cases) - SHOWN} more"] * (len(cases) > SHOWN)
+        lines += [", ".join(f"{name} {n:,}" for name, n in sorted(self.counts.items()) if n)]
+        lines += [f"  At most {value:,}: {name}" for name, value in sorted(self.maxima.items())]
         return "\n".join(lines)
 
 
