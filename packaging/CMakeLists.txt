@@ -33,7 +33,8 @@ install_template(man/pagelend.toml.5 ${CMAKE_INSTALL_MANDIR}/man5 ${readable})
 install(FILES pagelend.toml prometheus/alerts.yml snakemake/Snakefile DESTINATION ${shared})
 install(FILES completion.bash DESTINATION ${CMAKE_INSTALL_DATADIR}/bash-completion/completions
   RENAME pagelend)
-install(DIRECTORY ${PROJECT_SOURCE_DIR}/docs DESTINATION ${CMAKE_INSTALL_DOCDIR} OPTIONAL)
+# The manual links to the journal for causes and reasons.
+install(DIRECTORY ../docs ../journal DESTINATION ${CMAKE_INSTALL_DOCDIR})
 install(FILES ../README.md ../CHANGELOG.md ../CONTRIBUTING.md DESTINATION ${CMAKE_INSTALL_DOCDIR})
 
 set(CPACK_PACKAGE_DESCRIPTION_SUMMARY "cluster-wide page cache")

@@ -10,7 +10,7 @@ A pin in `pthread_create` would also cover a stack that is mapped anew under old
 
 **Tests.** The scenarios `own_stack_is_discarded_between_threads` and `own_stack_is_given_by_its_top` fail without the fix. They look at the page, since the hang is too rare.
 
-**That fix at first kept every pin until its memory was unmapped,** which jemalloc never does. A tester saw jobs ended for [pinned pages](heap-stays-pinned.md#own-stacks-open) that had run before.
+**That fix at first kept every pin until its memory was unmapped,** which jemalloc never does. A tester saw jobs ended for [pinned pages](heap-stays-pinned.md#own-stacks) that had run before.
 So the agent notes which attributes name which stack, until they are destroyed or name another, and after a discard of any other stack it has the node end the pin.
 By hand, 40,000 threads on jemalloc's stacks, with a decay of 0.1 s in 64 MiB, then ran 2 times of 2, and were ended as often before. The scenario `own_stacks_are_discarded_and_become_data` failed before.
 `own_stack_outlasts_other_attributes_of_it` and `own_stack_outlasts_a_discard_below_its_thread` show pins that must stay.

@@ -7,7 +7,7 @@
 | `tests/promises/run faults`, seed 77031 | cdda5f7 | 6,660 | **Failed** `memory` and `no-excess`, and by two faults of the checker's own. No wrong byte. |
 | 40 of its rounds, seed 88417 | 2e4ce1c | 2,407 | **Failed** `memory` in 7 rounds, by up to 8 MB, and `no-excess` in 14. No wrong byte. |
 | The paging simulator, about 8,000 seeds | 5f36abc | | **One failed:** a finished job's pages took 0.5 s to go, where 0.3 s are allowed. |
-| The second check | cdda5f7 | 1,013 | **Failed** on old bytes after [another program's `O_TRUNC`](../../../README.md#known-issues). |
+| The second check | cdda5f7 | 1,013 | **Failed** on old bytes after [another program's `O_TRUNC`](../../../docs/known-issues.md). |
 | Again | 2e4ce1c | 733 | **Failed** on that, on waits that have been mended since, and once on two pages over a cap. |
 | With lines and images | 2e4ce1c | 931 | **Failed** on `O_TRUNC`. |
 | With the defaults of 0.3.0, seed 1231064080 | 47d2fb4 | 977 | **Failed** on `O_TRUNC`, and once on [a stopped job's memory](../../bugs/stopped-processes.md). It also missed one resident copy of an index, which now needs `--images on`. 67 promises held. |
