@@ -378,7 +378,7 @@ and they were in the rounds `threads` and `lines`. [The cause](../decisions/exce
 | Saved writes lost | 0 |
 | Old versions, zeros or other wrong bytes read | 0 |
 | Readings of a node's memory from `/proc` | 23,693, of which 5,764 had a shared copy of an index. The most on top of the limit was 7.6 MB a process, of 10 allowed. |
-| **Jobs that were [over their memory limit](../../docs/jobs.md#excess) for a while** | **38**, none by more than half. A node was over in 9 of 93,118 statuses. |
+| **Jobs that were [over their memory limit](../../docs/reference/jobs.md#excess) for a while** | **38**, none by more than half. A node was over in 9 of 93,118 statuses. |
 | The longest wait for a page | 4.1 s, where the job's own node is paused for up to 4 s. In rounds that stop no owner it was 0.7 s. |
 
 Those waits include the queue of a disk and of busy cores. [The next section](#the-wait-for-a-page) times them on a quiet machine.

@@ -1,7 +1,7 @@
 #pragma once
 
 // A seal on disk: the header, a digest for each group of pages, and a digest for each page.
-// docs/sharing.md has the format.
+// docs/reference/sharing.md has the format.
 
 #include <algorithm>
 #include <array>

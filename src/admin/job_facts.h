@@ -9,7 +9,7 @@ namespace pagelend {
 /// Gives the JobFacts of the job that the caller, a `pagelend run`, has started, or null.
 inline constexpr const char* kOwnJobVerb = "own_job";
 
-/// What is told of a running job, whichever way it is paged. docs/monitoring.md has the meanings.
+/// What is told of a running job, whichever way it is paged. See docs/reference/status.md.
 struct JobFacts {
   static constexpr size_t kMaxCommandBytes = 160;
 

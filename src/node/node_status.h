@@ -4,7 +4,7 @@
 
 namespace pagelend {
 
-/// The node's figures, as docs/monitoring.md lists them. Costs no scan of pages.
+/// The node's figures, as docs/reference/status.md lists them. Costs no scan of pages.
 Json node_status(const Node& node);
 
 }  // namespace pagelend

@@ -7,7 +7,7 @@
 
 namespace pagelend {
 
-/// Gives the status of a whole cluster, as docs/monitoring.md describes it. A call blocks for about
+/// Gives the status of a whole cluster, as in docs/reference/status.md. A call blocks for about
 /// a second at most, whichever nodes are down. One thread at a time.
 using StatusSource = std::function<Json()>;
 

@@ -1,6 +1,6 @@
 #pragma once
 
-// A volume's file, as docs/volume-format.md describes it.
+// A volume's file, as docs/reference/volume-format.md describes it.
 
 #include <optional>
 

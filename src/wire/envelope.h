@@ -15,7 +15,7 @@ namespace pagelend {
 inline constexpr uint8_t kProtocolVersion = 6;
 
 /// Puts messages into datagrams and takes them out again: encrypted, authenticated, bound to both
-/// boots and accepted once. docs/security.md has the format. It does no I/O, and
+/// boots and accepted once. docs/reference/security.md has the format. It does no I/O, and
 /// threads may share it.
 class Envelope {
  public:

@@ -4,7 +4,7 @@
 
 namespace pagelend {
 
-/// Checks and decrypts single lines of pages that Aead has encrypted, as docs/security.md
+/// Checks and decrypts single lines of pages that Aead has encrypted, as docs/reference/security.md
 /// describes. A line's tag is its ciphertext's GHASH, masked by its own part of an AES-CTR stream
 /// under the page's nonce. That is how GMAC is made, with one nonce for all of a page's lines. Any
 /// thread may use it.

@@ -18,7 +18,7 @@ apart from the code, and judges a record of clients' requests against 74 promise
 | Those three and its commands, with lines, images and imports on, seed 3735003662 | 0cf31c4 | 184 | No wrong byte, and each reached its mechanism. Only the report's fields **failed.** |
 | Its four scenarios of memory limits, seed 3418009210 | e538b75 | 61 | Passed |
 
-The second check counts two failed requests, each the [first FLUSH after a crash](../../../docs/volumes.md#what-is-saved), which must fail. It expects one copy of an index
+The second check counts two failed requests, each the [first FLUSH after a crash](../../../docs/reference/volumes.md#what-is-saved), which must fail. It expects one copy of an index
 without `--images`, and a report without the fields `advice` and `programs`.
 
 | In the 220 rounds | |

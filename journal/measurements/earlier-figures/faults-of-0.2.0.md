@@ -31,7 +31,7 @@ lost write, hang or unexplained excess. **Eight jobs were lost with their daemon
 | Saved writes lost | 0 |
 | Old versions, zeros or other wrong bytes read | 0 |
 | Readings of a node's memory from `/proc` | 48,201, of which 14,835 had a shared copy. The most on top of the limit was 4.0 MB a process, of 10 allowed. |
-| Jobs that were [over their memory limit](../../../docs/jobs.md#excess) for a while | 96, none by more than half, and each after a stop or with unpaged memory. A node was over in 25 of 202,878 statuses. |
+| Jobs that were [over their memory limit](../../../docs/reference/jobs.md#excess) for a while | 96, none by more than half, and each after a stop or with unpaged memory. A node was over in 25 of 202,878 statuses. |
 | The longest wait for a page | 4.2 s, where the job's own node is paused for up to 4 s. In rounds that pause no owner for long it was at most 1.3 s. |
 
 Those waits include the queue of a disk and of busy cores. [Another page](faults-before-0.4.0.md#the-wait-for-a-page) times them on a quiet machine.

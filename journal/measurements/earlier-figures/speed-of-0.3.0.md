@@ -1,7 +1,7 @@
 # What the fixes of 0.3.0 cost
 
 Both builds ran with their defaults, alternately, on an AMD EPYC VM with 32 cores that ran nothing else. Every answer was right. Most of the cost is probably that
-[lines](../../../docs/lines.md), [scouts](../../../docs/run-ahead.md), [images](../../../docs/sharing.md#one-copy-a-node) and imports are now off. The new build was not timed with them on.
+[lines](../../../docs/lines.md), [scouts](../../../docs/run-ahead.md), [images](../../../docs/reference/sharing.md#one-copy-a-node) and imports are now off. The new build was not timed with them on.
 
 | `bench/run night --large` | 0.2.0 (ca61419) | 36eb416 |
 |---|---|---|

@@ -1,6 +1,6 @@
 #pragma once
 
-// The options that are chosen for each process of a job. docs/options.md describes them.
+// The options that are chosen for each process of a job. See docs/reference/options.md.
 
 #include <array>
 #include <cstdint>

@@ -6,7 +6,7 @@
 
 namespace pagelend::nbd {
 
-/// The files of volumes' unsaved changes, as docs/volume-format.md describes them. Only `survey`
+/// The files of volumes' unsaved changes, as in docs/reference/volume-format.md. Only `survey`
 /// and `copy` wait for a disk. Callbacks come later, and are dropped on destruction.
 class ChangeFiles {
  public:

@@ -1,4 +1,4 @@
-"""The limits of docs/jobs.md: past one a job is ended with a message, or a file is the kernel's."""
+"""Past a limit of docs/reference/jobs.md, a job is ended or a file is the kernel's."""
 
 import sys
 
