@@ -1,5 +1,8 @@
 // The node closes an index a moment after the job has. Until then an NFS client does not remove it,
-// but renames it to .nfsXXXX, and neither that nor its folder can go. So those removals wait.
+// but renames it to .nfsXXXX, and neither that nor its folder can go. Nor can any file system of it
+// be unmounted. So those removals wait.
+
+#include <sys/mount.h>
 
 #include <string_view>
 
@@ -46,6 +49,21 @@ bool is_on_server(int parent, const char* path) {
          may_have_server(status.st_dev);
 }
 
+/// For a call that has just failed.
+template <class Remove>
+int repeat_while_held(Remove remove) {
+  int result = -1;
+  const auto is_held = [&] { return result != 0 && (errno == EBUSY || errno == ENOTEMPTY); };
+  if (const long began = nanoseconds(); began >= no_wait_until) {
+    while (is_held() && nanoseconds() < began + kLongestWaitNs) {
+      sys(SYS_nanosleep, &kPause, nullptr);
+      result = remove();
+    }
+    if (is_held()) no_wait_until = nanoseconds() + reads::kAwayFactor * kLongestWaitNs;
+  }
+  return result;
+}
+
 template <class Remove>
 int outwait_node(int parent, const char* path, Remove remove) {
   const int before = errno;
@@ -58,20 +76,33 @@ int outwait_node(int parent, const char* path, Remove remove) {
       (error != ENOTEMPTY || !is_on_server(parent, path) || !has_only_leftovers(parent, path))) {
     return result;
   }
-  const auto is_held = [&] { return result != 0 && (errno == EBUSY || errno == ENOTEMPTY); };
-  if (const long began = nanoseconds(); began >= no_wait_until) {
-    while (is_held() && nanoseconds() < began + kLongestWaitNs) {
-      sys(SYS_nanosleep, &kPause, nullptr);
-      result = remove();
-    }
-    if (is_held()) no_wait_until = nanoseconds() + reads::kAwayFactor * kLongestWaitNs;
-  }
+  result = repeat_while_held(remove);
   if (result != 0 && !(is_file && errno == ENOENT)) return result;
   errno = before;
   return 0;
 }
 
+// A reader that has exited may have had the file, so this process cannot tell whether the node has.
+int unmount(const char* path, int flags) {
+  static constinit Found<int(const char*, int)> next("umount2");
+  const auto call = [=] { return next.get()(path, flags); };
+  const int before = errno;
+  const int result = call();
+  // Each forced attempt fails the requests that are under way.
+  if (result == 0 || errno != EBUSY || process == nullptr || (flags & MNT_FORCE) != 0)
+    return result;
+  if (repeat_while_held(call) != 0) return -1;
+  errno = before;
+  return 0;
+}
+
 }  // namespace
+
+__attribute__((visibility("default"))) int wrap_umount(const char*) __asm__("umount");
+int wrap_umount(const char* path) { return unmount(path, 0); }
+
+__attribute__((visibility("default"))) int wrap_umount2(const char*, int) __asm__("umount2");
+int wrap_umount2(const char* path, int flags) { return unmount(path, flags); }
 
 #define REMOVE(name, symbol)                                                    \
   __attribute__((visibility("default"))) int name(const char*) __asm__(symbol); \

@@ -123,13 +123,36 @@ def test_a_reader_that_fits_needs_no_backing_store(cluster, work, fault):
     assert served(cluster) >= 18 * MIB
 
 
-@pytest.mark.skipif(os.geteuid() != 0, reason="needs root")
-def test_a_disk_can_be_unmounted_while_a_heap_has_its_file(cluster, work):
-    make_sealed(cluster, work / "index", b"i" * 40 * MIB)
+@pytest.fixture
+def bound(work):
+    """Put before a command, it shows that command `work` as the file system `mount`."""
     (work / "mount").mkdir()
-    bound = ["unshare", "--mount", "sh", "-c", 'mount --bind . mount && exec "$@"', "sh"]
-    if run_briefly([*bound, "true"], cwd=work)[0] != 0:
+    prefix = ["unshare", "--mount", "sh", "-c", 'mount --bind . mount && exec "$@"', "sh"]
+    if run_briefly([*prefix, "true"], cwd=work)[0] != 0:
         pytest.skip("this machine lets nobody mount")
+    return prefix
+
+
+def test_unmounting_waits_for_a_node_that_is_late_to_close_an_index(cluster, bound, work):
+    make_sealed(cluster, work / "index", b"i" * MIB)
+    script = OPEN + "import ctypes; umount = ctypes.CDLL(None).umount; file.read();" + READY
+    script += "file.close(); print('closed', flush=True); print(umount(b'mount'))"
+    command = cluster.job(0, [*bound, sys.executable, "-c", script, "mount/index"])
+    pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE}
+    with subprocess.Popen(command, cwd=work, text=True, **pipes) as job:
+        assert next_line(job) == "ready\n"
+        os.kill(daemon := cluster.daemon(0), signal.SIGSTOP)
+        try:
+            print(file=job.stdin, flush=True)
+            select.select([job.stdout], [], [], 0.2)
+            time.sleep(0.1)
+        finally:
+            os.kill(daemon, signal.SIGCONT)
+        assert (job.stdout.read(), job.wait(60)) == ("closed\n0\n", 0)
+
+
+def test_a_disk_can_be_unmounted_while_a_heap_has_its_file(cluster, bound, work):
+    make_sealed(cluster, work / "index", b"i" * 40 * MIB)
     script = OPEN + "import ctypes; data = file.read(); file.close();"
     script += "print(ctypes.CDLL(None).umount(b'mount'), data.count(b'i') >> 20)"
     command = [*bound, sys.executable, "-c", script, "mount/index"]
