@@ -20,3 +20,8 @@ Having `close` wait for the node would cover neither, and would slow every close
 **Test.** `test_the_folder_of_a_closed_index_can_be_removed`, in the guest, fails on 0.4.0.
 
 **Test of what remains.** `test_a_program_outside_the_job_can_remove_it_too`, in the guest.
+
+## Unmounting
+
+The same moment made `umount` fail with EBUSY just after `close`, on any file system. It showed once, as a failure of `test_a_disk_can_be_unmounted_while_a_heap_has_its_file`, which had passed only because the node was usually quicker.
+`umount` and `umount2` in a job now wait in the same way, unless they force. `test_unmounting_waits_for_a_node_that_is_late_to_close_an_index` pauses the daemon, and failed before.

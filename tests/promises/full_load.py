@@ -27,6 +27,7 @@ THREADS = 64
 NVME_MS = 2  # For a request of each thread, and one of 1 MiB before them.
 WARM_UP_S, MEASURED_S = 2, 1.5
 FAULTS = ("kill", "pause", "cut off", "shard")
+STOPS = {"shard": threads.ON_ITS_LINK, "installing shard": threads.INSTALLING}
 # A node that has nothing to do still keeps its epochs and leases.
 IDLE_CORES, IDLE_WAKE_UPS_A_SECOND = 0.02, 2
 
@@ -74,9 +75,10 @@ def longest_waits(verdict, data, how, node_mib, lost_s=MEASURED_S, **options):
         time.sleep(WARM_UP_S)
         with machines_stalls() as stalls:
             began_us = time.monotonic() * 1e6
-            if how == "shard":
-                stopped = threads.stop_busiest(jobs.cluster.daemon(0), lost_s)
-                verdict.require(stopped, EVIDENCE, f"{data}: no shard was busy")
+            if where := STOPS.get(how):
+                began = threads.stop_shard(jobs.cluster.daemon(0), lost_s, where, job.is_alive)
+                verdict.require(began, EVIDENCE, f"{data}: no shard was busy")
+                began_us = began * 1e6 if began else began_us
             else:
                 silence_fullest(jobs.cluster, how, 1, verdict)
                 time.sleep(lost_s)

@@ -10,7 +10,7 @@ import pytest
 from . import full_load, rounds, timing
 from .checker import Verdict, check
 from .checker.jobs import BY_FILE
-from .checker.verdict import MEMORY, NO_EXCESS
+from .checker.verdict import MEMORY, NO_EXCESS, ONLY_SPEED
 from .record import Record
 from .schedule import KINDS
 
@@ -105,6 +105,13 @@ def test_promises_hold_while_shards_serve(name):
 @pytest.mark.parametrize("how", ["pause", "shard"])
 def test_no_fault_of_a_full_load_waits_for_a_lost_lender_or_shard(how):
     full_load.check_silence(verdict := Verdict(), how)
+    assert not verdict.broken, str(verdict)
+
+
+@pytest.mark.open_bug("stopped-shard-keeps-its-lane", "installing shard: a wait of", race=True)
+def test_nor_for_a_shard_that_is_stopped_as_it_installs_a_page():
+    full_load.check_silence(verdict := Verdict(), "installing shard")
+    assert set(verdict.broken) <= {ONLY_SPEED}, str(verdict.broken.keys())
     assert not verdict.broken, str(verdict)
 
 
