@@ -49,7 +49,7 @@ the three eighths. The cases `mprotect` and `shared_memory` of that test failed 
 Such a file now counts like one that the program has sent back. `test_a_small_program_hides_none_of_a_file_that_a_tracer_keeps_unpaged` was 5.5 MB over without that. The same is not done for a file whose
 replacement the kernel refuses, which keeps the 8 MiB.
 
-**KP1, open.** One `touch` takes a mapped file out of the limit until it is unmapped: 100 MiB on a node of 32. 0.3.0 paged it again. Expected to fail: `test_a_job_stays_within_its_limit_with[written file]`. See [decide-in-mmap](../decisions/decide-in-mmap.md), [checking-indexes](../measurements/checking-indexes.md).
+**KP1, open.** One `touch` takes a mapped file out of the limit until it is unmapped: 100 MiB on a node of 32. 0.3.0 paged it again. Expected to fail: `test_a_job_stays_within_its_limit_with[written file]`. See [decide-in-mmap](../decisions/decide-in-mmap.md), [checking-indexes](../decisions/checking-indexes.md).
 
 `MADV_PAGEOUT` does not hold the limit. In a trial outside pagelend, processes hashed a mapping of 64 MiB for 2 s, and another paged it out every 10 ms if they had over 6 MiB of files. Three runs each:
 

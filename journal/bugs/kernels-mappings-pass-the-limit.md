@@ -4,7 +4,7 @@ Found by reading the manual and journal of 0.4.0 against its promises.
 
 **KP2, open.** An unsealed file is outside the limit for a program with raw calls, and on NFS, FUSE or an overlay. It is left to the kernel, and nothing trims it. Expected to fail: `test_a_script[reads_a_file_beside_raw_calls]`.
 
-**KP3, [now an ended job](large-copy-ends-job.md) for an index.** Written parts of a private file mapping, or a writable one with `MAP_POPULATE`, pass the limit: 21 MiB over 16. Such pages cannot be moved out. See [checking-indexes](../measurements/checking-indexes.md).
+**KP3, [now an ended job](large-copy-ends-job.md) for an index.** Written parts of a private file mapping, or a writable one with `MAP_POPULATE`, pass the limit: 21 MiB over 16. Such pages cannot be moved out. See [checking-indexes](../decisions/checking-indexes.md).
 
 **KP4, likewise.** `mprotect`, `mremap`, `mseal`, `MADV_FREE` or a raw `mlock` sends a paged file out of the limit for good. A file never comes back. See [bug-file-takes-advice-for-heap](file-takes-advice-for-heap.md), [bug-lock-unpages-file](lock-unpages-file.md).
 

@@ -1,6 +1,6 @@
 # `run loss` failed at +32.7%
 
-The review of 0.2.0 asked why. [The failed run](../measurements/checking.md#a-failed-run-of-loss) kept only times, so it cannot be traced. Six more pairs, on a crowded machine, kept the counts too.
+The review of 0.2.0 asked why. [The failed run](../decisions/checking.md#a-failed-run-of-loss) kept only times, so it cannot be traced. Six more pairs, on a crowded machine, kept the counts too.
 
 | Lender killed | Time, s | Pages from lenders | Faults that went to the disk | All waits of over 8 ms, s | Pages refilled |
 |---|---|---|---|---|---|

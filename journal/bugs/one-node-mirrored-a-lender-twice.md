@@ -1,5 +1,7 @@
 # One node mirrored a lender twice, and filled up
 
+**Fixed.** The slumps that it uncovered were [mended later](../decisions/global-lru.md#slumps-beside-a-sleeper), but for [those beside slow jobs](sleepers-keep-their-pages.md).
+
 **How it showed.** `test_a_lost_lenders_pages_come_from_its_mirrors` waited in vain for second copies, once in a full run, although it
 [accepts 97%](second-copies-test-wants-all.md).
 

@@ -1,5 +1,7 @@
 # A suspended job read a file's old bytes
 
+**Gone** with the file leases: [only an index is paged](../decisions/only-indexes-are-paged.md). The rest is of earlier releases.
+
 Found by a tester of operations. All of a job's processes were stopped, its daemon was away, and a writer waited out the lease. Only the keeper ended such
 a job in time, and it had been stopped too. Once continued, the job printed an old byte before it was ended.
 

@@ -1,5 +1,7 @@
 # `touch` ended a job that had the file mapped
 
+**Gone** with the file leases: [only an index is paged](../decisions/only-indexes-are-paged.md). The rest is of earlier releases.
+
 Found by the review of 0.2.0.
 
 **How it showed.** The job was ended, with a message that its file had changed.

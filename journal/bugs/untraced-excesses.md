@@ -2,7 +2,7 @@
 
 Found by reading the manual and journal of 0.4.0 against its promises.
 
-**KP27, open.** In 0.4.0: Untraced excesses: 2.4 MB in `ordinary`, 540 KB in a job of three processes, and readings of 101% to 106%. Untraced. `ordinary` is in CI. See [checking-scouts-and-racks](../measurements/checking-scouts-and-racks.md), [bug-takeover-outruns-its-reservation](takeover-outruns-its-reservation.md).
+**KP27, open.** In 0.4.0: Untraced excesses: 2.4 MB in `ordinary`, 540 KB in a job of three processes, and readings of 101% to 106%. Untraced. `ordinary` is in CI. See [checking-scouts-and-racks](../decisions/checking-scouts-and-racks.md), [bug-takeover-outruns-its-reservation](takeover-outruns-its-reservation.md).
 
 **On a full disk, open.** A run of all rounds found this. In `full-disks`, a node of 24 MiB has an excess of up to 768 KiB for seconds, while its jobs' reports have none. So had `hdd`, by 48 KiB, on a node that had started on a full disk.
 Our guess was [the tops of new stacks](stack-tops-are-charged-late.md), for which no room can be made then. But jobs of four threads have it too, and 16 threads that started on a full disk had none.

@@ -1,5 +1,7 @@
 # Sharing a node and an allocation between jobs
 
+**Result.** The node finds each job's allocation from its cgroup. Each job has a replacement policy of its own, and the job that is furthest beyond its share gives pages up.
+
 ## Problem
 
 Three faults had one cause: the pager knew of no party between a process and the node.

@@ -1,5 +1,7 @@
 # The arena, and what its filter refuses
 
+**Result.** Large mappings lie in a range of addresses that only the agent's hooks hand out, and a seccomp filter refuses raw calls that would map or move memory there. That is what makes [lanes](lanes.md) safe.
+
 ## Problem
 
 [Several userfaultfds](deputy.md) for one process, and evicting by `mremap`, both fail if other memory can take a page's address before the node has heard that the page has gone.

@@ -1,5 +1,7 @@
 # Raw calls that never pause are slowed at the mapping lock
 
+**Result.** If raw memory calls never pause, the node slows them by keeping the process's mapping lock busy. It stops no thread. Some such programs [are still ended](../bugs/endless-raw-calls-end-job.md).
+
 ## The problem
 
 The kernel counts an unmap, move or discard in `mmap_changing` from its start until its thread has woken from the event, and refuses to install a page unless that count is zero.

@@ -1,5 +1,9 @@
 # Which files are paged, and who hears of a change
 
+**Result.** A mapped file was paged under a read lease, on a list of file systems whose leases could be believed.
+
+**Replaced** by [only-indexes-are-paged](only-indexes-are-paged.md). The job still opens the seal under `root_squash`, and files still take only a part of a user's descriptors.
+
 ## The problem
 
 A paged mapping is a copy, so it is right only while the file stays as it was. The first release took

@@ -1,5 +1,7 @@
 # What a scout costs
 
+**Result.** Several small changes trimmed scouts' CPU time, and a survey now holds its thread for 4 ms in place of 25. The aim of 1 to 1.5 times the program's CPU is out of this design's reach.
+
 ## The problem
 
 Scouts took 3 to 8 times their program's CPU, where the roofline assumes 1 to 1.5. Their surveys had taken the large night's p99.9 from 5 ms to 22.

@@ -1,5 +1,7 @@
 # Loading an index while its faults fill the disk
 
+**Result.** Once faults fill the disk, each one's read takes half a megabyte along. So a cold index loads at the disk's full speed, and cold kraken2 became as quick as warm.
+
 ## Problem
 
 A fault's read goes ahead of all background work, and a hard disk serves four requests at once. So four threads kept a

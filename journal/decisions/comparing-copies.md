@@ -1,5 +1,7 @@
 # Nodes compare what they hold
 
+**Result.** Counts ride on messages that are sent anyway, and two nodes list what they hold only when those differ. So a lost message leaves nothing wrong for good.
+
 ## The problem
 
 Nine bugs had one cause: news of a move, a drop or an end was sent once or twice, and never checked. With each type of message lost for four seconds in the simulator,

@@ -1,5 +1,9 @@
 # A compressed tier inside the node
 
+**Result.** A node keeps evicted pages compressed only while most misses are awaited singly and that saves more than it causes. Python and SQLite became three times as quick. Always compressing slowed most other jobs.
+
+**Partly replaced** by [patches-on-shards](patches-on-shards.md): such a page is now a patch, and no longer a copy.
+
 ## Problem
 
 The worst slowdowns that we knew were chains of pointers, which no scout can follow: look-ups in a

@@ -1,5 +1,7 @@
 # Following a job into a container
 
+**Result.** A container gets the agent and the node's socket through two inherited descriptors, so its image needs nothing of pagelend's.
+
 ## Problem
 
 `pagelend run -- apptainer exec ...` ran unpaged, and silently so with `--cleanenv`. A new root has neither

@@ -1,5 +1,7 @@
 # 800 node processes on one machine
 
+**Result.** An owner keeps up to 24 regular lenders from plan to plan, which nearly halves the datagrams for a fetch among 800 nodes. On one machine, 800 daemons still miss their target by 1.5 to 4 times.
+
 ## Problem
 
 With half the nodes fetching 500 pages a second, a fetch at 800 nodes should cost and wait about what

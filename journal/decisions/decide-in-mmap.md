@@ -1,5 +1,9 @@
 # A mapped file is paged from the start or never, and no thread is stopped
 
+**Result.** Whether a mapped file is paged is decided in `mmap`, once, and the node no longer stops threads to replace a mapping.
+
+**Partly replaced.** Now [only indexes are paged](only-indexes-are-paged.md), and a mapping gets [a checked copy](checked-copies.md) in place of going back to the kernel.
+
 ## The problem
 
 Release 0.3.0 replaced live mappings in three cases: a file that no longer fitted was taken over, one that got a writer went back, and it was paged again 5 s later.

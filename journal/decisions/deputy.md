@@ -1,5 +1,9 @@
 # A second thread for wake-ups
 
+**Result.** A second thread took wake-ups off the loop. One userfaultfd ends near 80,000 faults a second, and several were rejected for three hazards.
+
+**Replaced** by [workers](workers.md), and then by [shards](shards.md). [Lanes](lanes.md) remove the hazards.
+
 ## Problem
 
 16 threads that chase pointers made no more faults a second than UMap's, or half as many again. The loop

@@ -1,5 +1,7 @@
 # What a fault waits behind on the disk
 
+**Result.** At most three background requests of 1 MiB are in flight. So the disk keeps its full speed, and a fault's read always finds a free slot.
+
 ## Problem
 
 A fault's read must go ahead of all background work. Putting it first in the queue is not enough: a

@@ -1,5 +1,9 @@
 # Waking a thread before its page has come
 
+**Result.** Waking a thread just before its page is due saves about 22 µs of a lone fault. Real programs showed no gain.
+
+**Partly replaced.** The loop no longer does this. A [shard](shards.md) that polls does.
+
 ## Problem
 
 A remote fault took 184 to 190 µs as the job saw it, of which 150 are the round trip. The target is 175.

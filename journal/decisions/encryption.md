@@ -1,5 +1,7 @@
 # The cipher's library
 
+**Result.** Pages are encrypted with AES-256-GCM by Intel's multi-buffer library, in 0.5 µs against OpenSSL's 2.9.
+
 ## Problem
 
 Every fetched page is decrypted, and every message's header too. In a sequential pass over lent

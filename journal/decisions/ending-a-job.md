@@ -1,5 +1,7 @@
 # A job ends as a whole
 
+**Result.** All of a job's processes are stopped before any is killed, and nothing kills one process alone. So no stage of a script takes another's death for the end of its input.
+
 A program takes the death of the stage before it for the end of its input. So a job whose processes die one by one can [commit half a result](../bugs/ended-script-commits-half-a-result.md).
 
 `StoppedProcesses` is the one way to end a job. It stops each thread, from the top of the tree, and waits for those that still run, since a fork that has begun will finish.

@@ -1,5 +1,9 @@
 # Getting between a program and its memory
 
+**Result.** The agent overwrites the first bytes of the C library's memory functions, and the kernel's events tell of calls that pass those hooks.
+
+**Partly replaced.** File leases [have gone](only-indexes-are-paged.md), and static programs get the agent [in another way](static-programs.md).
+
 ## Problem
 
 Programs must run unchanged, with their own allocators, as ordinary users, through shells and

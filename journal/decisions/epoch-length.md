@@ -1,5 +1,7 @@
 # The length of an epoch
 
+**Result.** An epoch lasts 500 ms on nodes of 64 MB, and 2 s on nodes of 64 GB. Shorter ones only cost CPU, and longer ones make failures linger.
+
 ## Problem
 
 The original's epochs last 5 to 10 s, and a job fills a 64 MB lender in a third of a second. Shorter

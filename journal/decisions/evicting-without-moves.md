@@ -1,5 +1,7 @@
 # Evicting without moves
 
+**Result.** On Linux 6.1 the agent can stage pages by `mremap` and check them by `mbind`. That [can give wrong bytes](../bugs/old-kernels-give-wrong-bytes.md), so it is off by default.
+
 Most genomics clusters run RHEL 9, and `make demo` is run on Debian 12. Neither kernel has `UFFDIO_MOVE`, so the agent paged nothing there.
 With `page_on_old_kernel`, it stages pages by `mremap(MREMAP_DONTUNMAP)` where the kernel lacks moves. That is off by default, since it [can give wrong bytes](../bugs/old-kernels-give-wrong-bytes.md).
 `PAGELEND_OLD_KERNEL=1` makes a daemon on any kernel take every old way.

@@ -1,5 +1,9 @@
 # Taking a page out of another process
 
+**Result.** Only a process can give up its own pages, so each has an agent thread that evicts on the daemon's orders.
+
+**Partly replaced.** Pages now leave [by moves and a check for references](pins.md), and victims are chosen by [sweeps](sweeps.md).
+
 ## Problem
 
 userfaultfd lets the daemon put pages into a job. Nothing lets it take one out: `MADV_DONTNEED` and

@@ -1,5 +1,7 @@
 # When a node goes over its limit
 
+**Result.** Memory that the node learns of only afterwards is charged at once, and what does not fit is reported as an *excess*. Everything else is held to the limit.
+
 ## Problem
 
 New rounds of the promise check, with stops, rewritten mapped files and many threads, found nodes of 16 MiB

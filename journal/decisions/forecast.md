@@ -1,5 +1,7 @@
 # Knowing beforehand
 
+**Result.** The report estimates a job's time for other amounts of memory from one run. Half of its points miss the aim of 30%, since a miss has no constant cost.
+
 ## Problem
 
 kraken2 went from 3 times its time in RAM at 1.1 times a node to 53 times at 1.4, and nobody can choose `--time` from that. The aim was a curve from one run, within 30%. **It is missed for half of the points** ([figures](../../docs/figures/scheduler.md#forecasts)).

@@ -1,5 +1,9 @@
 # Turning over scattered pages that are foreseen
 
+**Result.** With perfect hints, one process turned over about 113,000 scattered pages a second, against 87,000 while a hint counted as a use. The link's 152,000 was missed by a quarter.
+
+**Partly replaced.** Victims are now chosen by [sweeps](sweeps.md).
+
 ## Problem
 
 Scouts name misses thousands ahead, so one process should take scattered pages at the link's rate of 152,000 a second. With perfect hints it took about 50,000 on a busy machine.

@@ -1,5 +1,9 @@
 # One copy of a forked heap
 
+**Result.** Forked workers shared their parent's heap through an image, which took a pool from 47 s to 28, against 16 for threads.
+
+**Replaced.** Images of heaps [were deleted](images-and-imports-by-default.md), so paged workers have their own resident pages.
+
 ## Problem
 
 A pool of eight forked workers over a heap of 1.4 times its node gave each worker an eighth of the node, so nearly every read missed.

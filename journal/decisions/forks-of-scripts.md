@@ -1,5 +1,7 @@
 # What a script's forks cost
 
+**Result.** A pool that fits is not charged for what its workers have not touched. A paged script evicts all its pages only at its first fork, or beside a living child.
+
 All figures are single runs on a machine with load over 100, so the counts can be trusted and the seconds cannot.
 
 ## A pool that fits

@@ -1,5 +1,7 @@
 # Pages on a network that loses packets
 
+**Result.** Nodes cut long messages into pieces themselves. With IP fragments, a loss of 0.1% of packets cut a node down to 85 faults a second, and with pieces it keeps 26,000.
+
 ## Problem
 
 A message with four pages has 33 KB, and the kernel cut it into IP fragments. Every test of loss had

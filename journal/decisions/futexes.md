@@ -1,5 +1,7 @@
 # Memory that the kernel cannot wait for
 
+**Result.** The page of a robust or priority-inheriting mutex stays resident from lock to unlock, since the kernel cannot wait for it.
+
 ## Problem
 
 A userfaultfd makes the kernel wait for a page only where it may retry the fault, and never in a thread

@@ -1,5 +1,7 @@
 # Gathering reports
 
+**Result.** Reports go up a tree of ten children, which each poll cuts anew. The busiest of 800 nodes handles 33 messages in a quiet epoch, against 2,397 in a star.
+
 ## Problem
 
 One coordinator that hears from every node handles 2,400 messages an epoch at 800 nodes; the limit

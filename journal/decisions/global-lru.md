@@ -1,5 +1,7 @@
 # The cluster's oldest pages give way
 
+**Result.** Lenders count fetches by the page's age, and the plan lets the cluster's least used pages give way. A busy job beside a sleeper went from 3% of its speed to over 90%.
+
 ## Problem
 
 A job filled the lenders and slept. A busy job beside it had 3% of its speed, for as long as anybody watched. The cutoff should have displaced the sleeper's pages, and three things kept it from that.

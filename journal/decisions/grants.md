@@ -1,5 +1,7 @@
 # Leaving what fits with the kernel
 
+**Result.** A process's memory stays with the kernel while all that it could write fits, and the node only reserves that much. So a job that fits runs at about its usual speed.
+
 ## Problem
 
 Every first touch and every mapping went through the daemon, so a job that never needed paging paid for it. Scattered

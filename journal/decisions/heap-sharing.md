@@ -1,5 +1,9 @@
 # Sharing an index that is read into the heap
 
+**Result.** An index that is read into a heap is lent once for each alignment, and not once for each job. Forty bwa jobs held 1.4 times their index.
+
+**Partly replaced** by [images-and-imports-by-default](images-and-imports-by-default.md): an import no longer stands in for the `read`.
+
 kraken2 by default, and bwa always, read their index into allocated memory. Each job then wrote 80
 to 90 MB to its scratch file and lent the same again. Only the third option was built.
 

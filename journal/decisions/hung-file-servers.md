@@ -1,5 +1,9 @@
 # Users' files, and servers that hang
 
+**Result.** Calls on users' files run on threads of that user's own, so a hung server holds up nobody else. On a `nosuid` mount, root's seal counts for all only if the server is the site's.
+
+**Extended** by [waits-for-file-systems](waits-for-file-systems.md). The leases that it mentions have gone.
+
 ## The problem
 
 A job shows the daemon a descriptor, and the loop used to call `fstat`, `open`, `F_SETLEASE`, `pread`

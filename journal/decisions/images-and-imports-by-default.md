@@ -1,5 +1,9 @@
 # Images and imports by default
 
+**Result.** Both are on by default, since `mmap` now places an image and an import no longer stands in for a `read`.
+
+**Partly replaced** by [checked-copies](checked-copies.md): an index that fits is paged too, and a write gets a copy.
+
 ## The problem
 
 Both were off, since each did something that a program could notice. An [image](images-off-by-default.md) replaced live mappings once a second process appeared, and again at each write.

@@ -1,5 +1,9 @@
 # Shared images are off by default
 
+**Result.** In 0.3.0 a job had to ask for shared images, since changing over to one could disturb a program.
+
+**Replaced** by [images-and-imports-by-default](images-and-imports-by-default.md).
+
 ## Why
 
 A process changes over to an image, and back at each write, whenever other jobs make that worthwhile. A default must be right for a program that nobody

@@ -1,5 +1,7 @@
 # Images on shards
 
+**Result.** Shards serve a shared index too. One atomic byte for each page holds its state and its pins, so that no page is mapped while it is being punched out.
+
 ## The problem
 
 A shared, mapped index is the main job, and shards served only a process's own pages. An image's state belonged to the loop, for a reason:

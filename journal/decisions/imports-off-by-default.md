@@ -1,5 +1,9 @@
 # Imports are off by default
 
+**Result.** In 0.3.0 a job had to ask for imports, since testers kept finding wrong bytes in them.
+
+**Replaced** by [images-and-imports-by-default](images-and-imports-by-default.md).
+
 ## Why
 
 An import stands in for one `read` by many system calls. After

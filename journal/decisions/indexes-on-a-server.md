@@ -1,5 +1,9 @@
 # One read of a server, and an index at rest
 
+**Result.** Readers wait for another node's load of a server's index, so fifty nodes read it 1.1 to 1.2 times in place of about twice. An index without a seal is named by its file's identity.
+
+**Partly replaced** by [evidence-from-file-servers](evidence-from-file-servers.md), for files whose times prove nothing.
+
 All runs on real nodes shared 32 cores with a load of 100 to 150. None was made on a quiet machine, or with 400 nodes.
 
 ## Waiting for another node's load

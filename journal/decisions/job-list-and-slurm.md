@@ -1,5 +1,7 @@
 # Paging a Slurm partition, and telling of jobs
 
+**Result.** A SPANK plugin pages a partition, by replacing the first word of each task. A job's waiting was first measured as its waits over its waits plus its CPU time.
+
 ## One setting for a partition
 
 A site cannot edit its users' scripts, so something in Slurm must put `pagelend run` before each task. The options were judged from the source of Slurm 22.05 and

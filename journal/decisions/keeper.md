@@ -1,5 +1,9 @@
 # Who ends a process that has no agent
 
+**Result.** A *keeper* process stands between `pagelend run` and the command. It inherits every descendant, and ends them all if the daemon is lost.
+
+**Partly replaced** by [ending-a-job](ending-a-job.md): the socket that killed a single process has gone.
+
 ## Problem
 
 When the last descriptor of a userfaultfd closes, the kernel fills missing pages with zeros. The agent's thread

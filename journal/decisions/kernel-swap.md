@@ -1,5 +1,9 @@
 # Kernel swap as the floor
 
+**Result.** For what the agent cannot page, a locked server of its own is the swap device, and the daemon is only its cache. A job goes one way or the other, never both.
+
+**Partly replaced.** The agent now enters [static programs](static-programs.md) too.
+
 ## Problem
 
 The agent cannot enter static, Go or musl programs, cannot page shared memory or the main stack, and

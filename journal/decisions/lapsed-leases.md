@@ -1,5 +1,7 @@
 # A lease that runs out frees nothing
 
+**Result.** A lender keeps a silent owner's pages, and counts their memory as free. After a cut of 6 s a job read 21 MiB from disk, in place of 2,113.
+
 ## The problem
 
 A lender freed a set after two and a half epochs of silence. So 6 s without its link cost an owner all that it had lent.

@@ -1,5 +1,7 @@
 # Whether a fetch takes the page from its lender
 
+**Result.** A lender keeps its copy after a fetch while memory is plentiful, so evicting the unchanged page sends nothing. In a shortage the owner releases it.
+
 ## Problem
 
 In the original design a fetch removes the page from its holder, so each clean eviction is a push.

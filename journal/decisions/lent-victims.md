@@ -1,5 +1,9 @@
 # Evicting what a lender still has
 
+**Result.** Where copies are scarce, the policy prefers victims that a lender still has. Pushes fell from 0.9 a miss to 0.1, for about 1% more misses.
+
+**Partly replaced.** The queues that are described here gave way to [sweeps](sweeps.md).
+
 ## Problem
 
 At 800 nodes pushes had risen from 0.68 to 0.93 a fetch, though lenders were a third full. Sampling them showed a saw-tooth. Copies

@@ -1,5 +1,9 @@
 # Lines in bulk
 
+**Result.** Batches, workers and quicker look-ups took lines from 475,000 a second to about 2 million, and kraken2 from 34 s to 13.
+
+**Partly replaced.** The workers [have gone](serving-threads.md), and lines have [a thread of their own](mappers.md).
+
 ## Problem
 
 The large night's three kraken2 entries took 27, 42 and 20 s, against 3.5 s in RAM. Sampling the node's counters each second gave these timelines, from cold.
@@ -24,7 +28,7 @@ The owner's loop was full throughout the third phase, at 1.8 µs a line. Waking 
 | Each layer takes a batch, and requests wait 0.5 ms for others. No worker came. | 550,000 to 750,000 | 28, 24 | |
 | Two workers, which send, and decrypt straight into the cache | 1.35 million | 17.1 | |
 | The next line only if the probe runs on. The cache is charged in turn with faults. | 1.5 million | 13.3 | |
-| [Workers stay on](page-path.md), each layer looks a page up once, and blind runs survive | 1.7 million | | 20.5 |
+| [Workers stay on](../measurements/page-path.md), each layer looks a page up once, and blind runs survive | 1.7 million | | 20.5 |
 | A run's holders are found by an index, not a search | 2.1 million | | 17.5 |
 | With the scouts that read in place | 1.7 to 2.3 million | 12.6 | 17.6 |
 

@@ -1,5 +1,7 @@
 # Lines are off by default, but for listed programs
 
+**Result.** No design that changes a program's code can hide that from a program which reads it. So lines are on by default only for [listed builds](listed-digests.md).
+
 ## The bug that stays
 
 A redirected instruction is a jump in the program's code. A program that reads that code as data gets other bytes than in a plain run,

@@ -1,5 +1,7 @@
 # Tags for lines
 
+**Result.** Every lent page carries a tag for each of its 32 lines, which costs 3% of lenders' memory and of each push.
+
 ## Problem
 
 A line of 256 bytes must be checked by itself, and lenders have no key. So each line needs a tag that is made when its page is pushed.

@@ -1,5 +1,7 @@
 # Lines that keep their scouts
 
+**Result.** Loads are redirected within a second, and scouts keep their work when that happens. Warm bwa then took 2.7 times its time in RAM. kraken2 and minimap2 still missed their targets.
+
 ## Problem
 
 In the large night minimap2 took 40 s, and its threads waited for 118 s although scouts named 86% of its lines. In the small night bwa took 34 times its time in RAM, and minimap2 18 times.

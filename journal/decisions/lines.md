@@ -1,5 +1,9 @@
 # Lines
 
+**Result.** A few load instructions are redirected to stubs, which fetch 256 bytes in place of a page. kraken2 went from 31 times its time in RAM to 3 or 4.
+
+**Partly replaced.** Only [listed builds](listed-digests.md) get lines by default.
+
 ## The problem
 
 kraken2 with 8 threads, on a table of 1.4 times its 1 GB node, took 31 times as long as in RAM. Each of its 5.6 million

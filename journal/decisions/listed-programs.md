@@ -1,6 +1,8 @@
 # Lines for listed programs, and options for each process
 
-**Names and texts no longer identify a program:** [digests do](listed-digests.md). Who reads the entries, the advice, and how a source is searched still hold.
+**Result.** Options are chosen for each process, by an ordered list of rules, and lines go to listed programs.
+
+**Partly replaced.** Names and texts no longer identify a program: [digests do](listed-digests.md). Who reads the entries, the advice, and how a source is searched still hold.
 
 ## The problem
 

@@ -1,11 +1,13 @@
 # Waking a thread from its own core
 
+**Result.** An idle thread on the faulting thread's own core, a *sitter*, made the wake-up. That saved a fifth of a fault with 8 threads, and nothing with 64.
+
 **Replaced** by [shards](shards.md) and [serving threads](serving-threads.md).
 
 ## Problem
 
 The kernel wakes a faulting thread under the userfaultfd's lock, and interrupts its core from there. In these virtual machines that takes the caller 10 to 14 µs, and the core 25 more.
-So [one process ended near 70,000 waits a second](page-path.md), the loop spun on that lock for 16% to 28% of its time, and a fault of eight threads took 280 µs for a round trip of 150.
+So [one process ended near 70,000 waits a second](../measurements/page-path.md), the loop spun on that lock for 16% to 28% of its time, and a fault of eight threads took 280 µs for a round trip of 150.
 
 ## Options
 

@@ -1,5 +1,7 @@
 # Victims chosen by long foresight
 
+**Result.** Sparing every page that a scout sees far ahead saved a quarter of the misses in a model, at twice the moves, and made the real job no quicker.
+
 **This was built and tried, and is not in the product.** It was not ready in time to be tested for the release. `random-writes` misses its target of 24 s, and nothing here made it quicker than its 42.
 
 ## Problem

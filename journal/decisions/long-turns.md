@@ -1,5 +1,7 @@
 # Keeping the loop's turns short
 
+**Result.** The loop walks page tables in slices of 2,048 pages, so a large job's fork or exit no longer holds up its neighbours for tens of milliseconds.
+
 ## The problem
 
 One thread serves every job on a node, and the node's guests. Whatever it does in one go, all of them

@@ -1,5 +1,9 @@
 # Looking ahead on the waiting thread
 
+**Result.** A thread that waited for a line interpreted its own code to find the next ones, which about halved minimap2's time.
+
+**Replaced.** It was deleted in 0.3.0, and [phantoms](phantoms-on-lines.md) now do its work.
+
 ## The problem
 
 minimap2 with 8 threads, on an index of 1.4 times its 1 GB node, took 16 times as long as in RAM. It misses about 14 times for each

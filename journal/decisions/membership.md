@@ -1,5 +1,7 @@
 # Joins and healings within 64 messages
 
+**Result.** Each node counts its messages, and takes only the children that it can afford. Joins and healings at 800 nodes then nearly always stay within 64 messages an epoch.
+
 ## Problem
 
 A quiet round cost the busiest node 33 messages, but a join cost up to 88, a healing up to 2,102 and a

@@ -1,5 +1,9 @@
 # One content for each opening in a mount
 
+**Result.** A mount has one inode for each file, and a twin while an earlier content is open. Checksums of the pages that it has given decide whether a reader goes on.
+
+**Partly replaced** by [mounts-refuse-in-doubt](mounts-refuse-in-doubt.md): an opening no longer goes on with a new version.
+
 **The problem.** 0.4.0 made an inode of each status of a file, and always kept the kernel's cache. So equal times passed for equal bytes, a new mode excused any ctime,
 and a `chmod` broke locks and bind mounts. Fifteen finds had that cause.
 

@@ -1,5 +1,9 @@
 # The mount
 
+**Result.** The mount speaks FUSE without libfuse, and a standby process answers the requests of one that is killed.
+
+**Partly replaced** by [mount-contents](mount-contents.md), for files that change.
+
 ## No libfuse
 
 The swap server already speaks the protocol, since it must not allocate, and the two share `FuseConnection`. A read-only file system answers about ten requests. What is hard lies outside a library:

@@ -1,5 +1,7 @@
 # What a node offers, and how it takes it back
 
+**Result.** A node holds back a part of the memory that a job has just left, and offers nothing while it evicts. Memory between two jobs is lent, which saves disk reads but has up to a fifth of pushes taken back.
+
 ## Problem
 
 Lending pays only if pages land on memory that stays idle. The first version offered whatever was

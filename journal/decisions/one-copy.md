@@ -1,5 +1,9 @@
 # One copy of an index a node
 
+**Result.** Processes that use one index share one resident copy of it, an *image*, and each megabyte of that has one job that pays for it.
+
+**Partly replaced** by [images-and-imports-by-default](images-and-imports-by-default.md) and [images-on-shards](images-on-shards.md).
+
 ## The problem
 
 Every process had private pages of a mapped or imported file. Eight jobs on an index of 300 MB took

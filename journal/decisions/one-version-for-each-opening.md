@@ -1,5 +1,9 @@
 # One version for each opening
 
+**Result.** A reader checks the seal itself, and ends its job where it cannot go on, since programs take EIO for the end of the file.
+
+**Partly replaced** by [openings-keep-their-version](openings-keep-their-version.md): a reader no longer goes on with a new version.
+
 ## The problem
 
 A reader got EIO where nothing had changed, and programs took that for the file's end. Its fall-backs and the page cache passed the seal by, and took a new ctime for harmless.

@@ -1,5 +1,7 @@
 # How open bugs are tested
 
+**Result.** An open bug's test has the mark `open_bug`, with its symptom. Any other failure fails CI, and so does a pass, unless the bug is a race.
+
 **The problem.** An audit of 0.4.0 found that 60 of 61 expected failures took any failure for their bug, and that CI counted them as skips, of which it allowed any number.
 
 **The choice.** One mark, `open_bug`, names the bug's file here and a regular expression for its symptom. Any other failure fails CI, and so does a pass, unless the bug is a race.

@@ -1,5 +1,9 @@
 # A dropped page's second copy takes over
 
+**Result.** When a lender drops a page for its own job, the page's second copy stays and serves it. Disk reads after such a drop fell from 334 MiB to under 1.
+
+**Extended** by [stripes](stripes.md), whose mirrors adopt such pages.
+
 ## The problem
 
 A lender that dropped a page for its own job also released the replica, and the owner forgot the page's version. So a job

@@ -1,5 +1,7 @@
 # Giving way to programs that pagelend did not start
 
+**Result.** Hosted pages are `MADV_FREE`, so the kernel can always take them. The node also watches `MemAvailable` less `Mapped`, and gives memory back in whole huge pages.
+
 Hosted pages are `MADV_FREE`, so the kernel can always take them, and nobody is killed. But a page
 taken that way turns to zeros silently: its owner wastes a round trip on it, and the lender goes on
 offering memory that it has not got. So a real node also watches the machine and drops pages itself.

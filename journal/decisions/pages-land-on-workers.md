@@ -1,10 +1,12 @@
 # Pages land on workers
 
+**Result.** Workers received and decrypted expected pages into shared buffers, so that the loop saw only their headers.
+
 **Replaced** by [shards](shards.md) and [serving threads](serving-threads.md).
 
 ## Problem
 
-The loop spent [12.5 µs on a page](page-path.md) of a stream, and a 10 Gb/s link brings one every 6.6. It touched each page's bytes up to five times: to receive,
+The loop spent [12.5 µs on a page](../measurements/page-path.md) of a stream, and a 10 Gb/s link brings one every 6.6. It touched each page's bytes up to five times: to receive,
 to hold it for the test network's delay, to decrypt, to copy it for a worker, and to install. The old workers polled, came only at 96% load, and were sent home if they gained under 15%, as they did for streams.
 
 ## Options

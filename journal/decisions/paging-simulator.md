@@ -1,5 +1,7 @@
 # The pager in the simulator
 
+**Result.** The real pager runs in the simulator, behind one interface for the kernel and one for the agent. That found a race which gave zeros in place of data.
+
 ## Problem
 
 Nearly every wrong byte and hang of the first release was in the pager, and the simulator had a stand-in for it. The system tests meet a race

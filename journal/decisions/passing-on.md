@@ -1,5 +1,7 @@
 # A lender passes its pages on
 
+**Result.** A lender that needs its memory sends its hosted pages straight to another lender, and then tells their owner. With 5 s of notice, disk reads fell from 718 MiB to 12.
+
 ## The problem
 
 A lender that needed its memory sent pages back to their owner, which decrypted them and pushed them again. That ran at a fixed 500 MB/s, began 16 MB ahead of

@@ -1,5 +1,9 @@
 # Dirty pages that have hardly changed
 
+**Result.** The few changed bytes of a dirty page stay in the node's memory, and its old version on the disk and the lender. Random updates became 1.8 times as quick, with a sixth of the writes.
+
+**Extended** by [written-heaps](written-heaps.md) and [patches-on-shards](patches-on-shards.md).
+
 ## Problem
 
 A page may go to a lender only once it is on disk. Eight threads that count 7.5 million k-mers in a table of 1.4 times a

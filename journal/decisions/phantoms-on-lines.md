@@ -1,5 +1,7 @@
 # Phantoms that wait for lines
 
+**Result.** A scout's phantoms wait for lines in place of pages. In the large night, minimap2 went from 166 s to 41, and bwa from 32 to 17.
+
 ## The problem
 
 In the large night minimap2 took 166 s and bwa 32. Both read lines, one round trip after another: 3.2 million waits of 176 µs in minimap2.

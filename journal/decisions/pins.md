@@ -1,5 +1,7 @@
 # Pages that the kernel is using
 
+**Result.** A victim is moved aside by `UFFDIO_MOVE`, and is let go only once the kernel has shown that nothing refers to it. So direct I/O, pipes and devices lose no write.
+
 ## Problem
 
 `O_DIRECT`, `process_vm_writev`, io_uring and RDMA write to a page without a fault, and a pipe or a device may read

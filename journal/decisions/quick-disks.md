@@ -1,5 +1,9 @@
 # When the disk is quicker than a lender
 
+**Result.** The owner times both its disk and its lenders, and borrows only for the reads that the disk cannot take as quickly.
+
+**Extended** by [shard-links](shard-links.md), for a disk whose reads queue for the loop.
+
 ## Problem
 
 With `--disk nvme`, lending made jobs 7% to 57% slower on a loaded machine, and the README told users

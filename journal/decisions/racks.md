@@ -1,5 +1,7 @@
 # Racks and distance
 
+**Result.** Owners prefer lenders in their own rack, mirrors lie in other racks, and an owner asks a far lender to pass its pages on.
+
 ## The problem
 
 Lenders were drawn by their room alone. Nearly all traffic then crosses the uplinks, a mirror may die with its lender, and two lenders of ten that are 2 ms away halve a job's speed.

@@ -1,5 +1,9 @@
 # The last wrong bytes behind the agent's back
 
+**Result.** Five ways in which a raw system call could give wrong bytes were closed, mostly by refusing the call or ending the job.
+
+**Partly replaced** by [decide-in-mmap](decide-in-mmap.md): the daemon no longer stops threads.
+
 ## Problem
 
 `docs/jobs.md` listed four kinds of wrong bytes that a `syscall` instruction could cause, and reading the code

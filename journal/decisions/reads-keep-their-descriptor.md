@@ -1,6 +1,8 @@
 # A job's reads of an index keep their descriptor
 
-The program still keeps its descriptor. The sockets that are described here have given way to [shared memory](reads-through-shared-memory.md).
+**Result.** A job's `read` of an index gets its bytes from the node, and the program keeps its own descriptor of the file. Whatever the agent misses is an ordinary read.
+
+**Partly replaced.** The sockets that are described here have given way to [shared memory](reads-through-shared-memory.md).
 
 ## The problem
 

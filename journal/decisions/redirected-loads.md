@@ -1,5 +1,7 @@
 # Up to 64 redirected loads
 
+**Result.** A process may have 64 redirected loads in place of 32, which made bwa 4% quicker.
+
 bwa's misses lie in 54 instructions, and a process could have 32 redirected. In a prototype the rest cost 38,000 page faults, against 373 with all 54. So the limit is now 64, in the window and in what scouts are told.
 
 `bench/run large-job bwa` with lines and scouts, alternated on 32 quiet cores. It takes 3.6 s in RAM.

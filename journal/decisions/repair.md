@@ -1,5 +1,9 @@
 # Getting a lost lender's pages back
 
+**Result.** A lost lender's pages are read back from disk in long runs and lent anew. One mechanism, the *refill*, fills holes of any origin.
+
+**Extended** by [second-copies](second-copies.md) and [recovery-at-size](recovery-at-size.md).
+
 ## Problem
 
 A lender's death turns its pages into holes: on disk, and in nobody's memory. Each hole costs 8 ms

@@ -1,5 +1,7 @@
 # A range that is read often comes from the page cache
 
+**Result.** A small range that the node has given twice is read from the page cache afterwards, and checked by its digest. SQLite's look-ups went from 20 s to 4.
+
 ## The problem
 
 Once reads of an index came from the cluster, nothing on the node cached them. SQLite making 100,000 look-ups in a sealed file of 20 MB took ten times as long as a plain run, and its node sent it 373 MB.

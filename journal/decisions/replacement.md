@@ -1,5 +1,9 @@
 # Choosing victims without seeing hits
 
+**Result.** The pager sees no hits, so it measures how soon each class of victims returns, and evicts by that. bwa's misses fell from 313,000 to 93,000, where exact LRU has 89,000.
+
+**Replaced** by [sweeps](sweeps.md), which keep the measuring and have no queues.
+
 ## Problem
 
 The pager sees faults but not hits, so the first policy was first-in first-out. On running nodes bwa

@@ -1,5 +1,7 @@
 # Telling a sleeping job from one that has all its pages
 
+**Result.** A job counts as asleep by its CPU time and faults, and then gives up resident pages if it has outgrown its share.
+
 ## Problem
 
 The node sees a job's faults but not its hits. So it [evicted pages that were in use](../bugs/guests-push-out-job-that-fits.md), and for fear of that gave up [a sleeper's](../bugs/sleepers-keep-their-pages.md) one an epoch, or none if the node was full.

@@ -1,5 +1,7 @@
 # Jobs that outlive their daemon
 
+**Result.** The daemon's own tables lie in shared memory, and a *holder* keeps its descriptors. So jobs outlive a crash at any instruction, and a fault pays nothing for that.
+
 How it works is in [docs/restarts.md](../../docs/restarts.md), and the figures are in [docs/figures/restarts.md](../../docs/figures/restarts.md).
 
 ## Problem

@@ -1,5 +1,7 @@
 # Guards through io_uring
 
+**Result.** Each io_uring ring is made disabled, restricted and then enabled, so that no advice can pass the agent through it.
+
 ## Problem
 
 `IORING_OP_MADVISE` runs `madvise` on a kernel worker, past the [seccomp filter](unreported-changes.md).

@@ -1,5 +1,7 @@
 # A package for RHEL, and asking the kernel
 
+**Result.** The RPM is the same objects linked again against glibc 2.28. The program asks the kernel for features, and never for its version.
+
 ## The problem
 
 Most sites run RHEL or Rocky, with glibc 2.28 or 2.34. `objdump -T` showed that the program needed 2.36, GLIBCXX 3.4.30, OpenSSL 3 and five shared libraries that RHEL does not ship.

@@ -1,5 +1,9 @@
 # Overlapping one thread's misses
 
+**Result.** A *scout* runs a translated copy of a waiting thread past its misses, to name the next ones. That took one thread of kraken2 from 86 s to 6.5. History could not predict those misses.
+
+**Extended** by [split-at-a-call](split-at-a-call.md). Scouts now [read in place](scouts-in-place.md).
+
 ## Problem
 
 The kraken2 job misses 423,000 times. At 150 µs each that is 63 s, for a program that needs 0.65 s,

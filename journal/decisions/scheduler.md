@@ -1,5 +1,7 @@
 # The scheduler knows
 
+**Result.** The owner holds a job to its `--borrow`. In Slurm a licence stands for a megabyte of a job, and a reservation holds back those for which there is no memory.
+
 ## Problem
 
 Tried as a service, pagelend gave right answers and nothing else. `sbatch --mem=90G` was refused on nodes of 64, a job that asked for 60 MB filled every lender,

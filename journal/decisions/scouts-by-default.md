@@ -1,5 +1,7 @@
 # Scouts were off by default in 0.3.0, and are on again
 
+**Result.** Scouts are on by default, after 1,034 jobs under 2,875 faults gave no wrong answer, hang or ended job.
+
 ## Why they were off
 
 A scout reads where the program never does, and the node acts on what it names. Testers found seven ways in which that harmed a job or its node, and the

@@ -1,5 +1,7 @@
 # Scouts that read in place
 
+**Result.** A scout's translated code runs in the job's own address space, in a *runner* whose every instruction [is verified](verifier.md). Over half of a scout's time had gone to copying the job's memory.
+
 ## The problem
 
 [Scouts that split at a call](split-at-a-call.md) named the right pages and helped no real tool. They copied each kilobyte by `pread` and the pagemap, and 56% to 70% of their time was the kernel's.

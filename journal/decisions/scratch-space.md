@@ -1,5 +1,7 @@
 # Reusing the space of a job's heap on disk
 
+**Result.** A partly dead segment of a heap's file is filled in place, with its live pages fetched from lenders. That is four times as quick as writing each hole.
+
 ## Problem
 
 Dirty pages are written in batches of 1 MiB, because a request costs a hard disk 8 ms whatever its

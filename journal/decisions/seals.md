@@ -1,5 +1,7 @@
 # What a seal is, and where it lives
 
+**Result.** A seal is a hidden file beside the index, bound to its inode and ctime. It has a digest for each page, and the node keeps only one for each megabyte in memory.
+
 A seal has to stop counting when its file changes, even if size and mtime are kept, so it records
 the ctime. That rules out an extended attribute: setting one changes the ctime that it would record.
 A database of seals would need a daemon or a shared folder. So it is a hidden file beside the index,

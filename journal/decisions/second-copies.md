@@ -1,5 +1,9 @@
 # Second copies
 
+**Result.** Lenders copy hosted pages to *mirrors*, in memory that counts as free. After a lender's death a job kept about 70% of its speed in the worst second, against 11%.
+
+**Extended** by [stripes](stripes.md), where whole copies do not fit.
+
 ## Problem
 
 A job that makes 25,000 faults a second runs on a disk that serves 500. When one lender of eight died, an eighth of its faults

@@ -1,5 +1,9 @@
 # The pager's shape
 
+**Result.** Each class of the pager is handed only what it needs, and a process's life is one enum. That let the simulator run the pager.
+
+**Extended** by [layers](layers.md).
+
 ## Problem
 
 In 0.1.0 the pager was one object spread over 92 files, and by c731b23 over 150 in one folder. Every class held a

@@ -1,5 +1,9 @@
 # A shortage is not shared equally
 
+**Result.** In a shortage, starved jobs take turns, the oldest first. At twice the demand that finished 568 jobs an hour, against 357 with equal shares.
+
+**Partly replaced** by [small-cures-of-recovery](small-cures-of-recovery.md): a waiting job gives up only what others lack.
+
 ## Problem
 
 With more owners on the same lenders, fewer jobs finished. Every job lacked a place for some of its pages, and at 8 ms a read

@@ -1,5 +1,7 @@
 # Why `src` did not get under 100,000 lines
 
+**Result.** A search for dead code before 0.4.0 removed about 125 lines, of the 7,000 that were wanted. Only whole features would save more.
+
 ## Problem
 
 Before 0.4.0, `src` had 106,902 lines, and was to end under 100,000 by deletion alone, with no change for users. We guessed that the

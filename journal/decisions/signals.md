@@ -1,5 +1,7 @@
 # Delivering each signal once
 
+**Result.** A *relay* process in the job's group is the command's parent, and passes on only the signals that the command has missed. So each arrives once.
+
 ## Problem
 
 `pagelend run` and the command share a process group, and `pagelend run` passed on whatever a process

@@ -1,5 +1,7 @@
 # Telling a dead lender from a slow one
 
+**Result.** A lender counts as silent after three unanswered probes, 3 ms apart. Any fault also reads the disk after 13 ms.
+
 ## Problem
 
 A fault must reach the disk within 50 ms of a silent lender, and nearly always within 15 ms. But a

@@ -1,5 +1,7 @@
 # The simulator's trials
 
+**Result.** The simulator runs the real core and stores with pages of 32 bytes, so a seed takes a tenth of a second. 100,000 seeds gave no wrong byte, and seven stalls that were then fixed.
+
 ## Choices
 
 - **The real core, with small pages.** Pages are 32 bytes, while links and disks are charged for

@@ -1,5 +1,7 @@
 # What runs in the daemon, and what runs beside it
 
+**Result.** The monitor is a program of its own, one for the cluster, and `status` asks each node directly. So the daemon has no HTTP server.
+
 All figures were taken on the shared 32-core machine, at a load of 15 to 50.
 
 ## HTTP and systemd

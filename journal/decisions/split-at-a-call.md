@@ -1,5 +1,9 @@
 # Scouts that split at a call
 
+**Result.** A scout finds the loop over a program's items, and runs each item in a *phantom* that waits for real data. That named the right pages, and at first helped no real tool.
+
+**Partly replaced** by [scouts-in-place](scouts-in-place.md) and [phantoms-on-lines](phantoms-on-lines.md), which made it pay.
+
 ## The problem
 
 minimap2 took 154 s in the large night, and 6 s in RAM. Each of its addresses depends on the last one's data, so a run that reads zeros found 1 to 5 pages before it went astray.

@@ -1,5 +1,9 @@
 # A call that meets a job's lock stalls that process alone
 
+**Result.** Another thread makes each call that a job's mapping lock could hold up. If it sticks, only that process is *stalled*. Each hand-over costs about 5.5 µs.
+
+**Partly replaced.** The workers and the turnstile [have gone](serving-threads.md).
+
 **Problem.** [The loop waited for jobs' mapping locks](../bugs/daemon-waits-for-mapping-lock.md). Nearly every call on a userfaultfd can take that lock, none can be told not to wait, and SIGKILL does not end the wait.
 
 | Option | Verdict |

@@ -1,5 +1,9 @@
 # What held a stream below the link's speed
 
+**Result.** A sequential pass fills the link, once `malloc` keeps its heap, runs go whole, and scouts stay out of streams.
+
+**Partly replaced.** Small nodes [have since lost](serving-threads.md) some of that.
+
 ## Problem
 
 A sequential pass ran at 45% to 86% of the link, depending on the machine and the run, and we had blamed slow wake-ups.

@@ -1,5 +1,9 @@
 # A volume on a snapshot of its whole machine
 
+**Result.** No volume that flushes alone can notice a snapshot of its whole machine. A *strict* one has its witnesses agree on each commit, which cost a flush about 1.3 ms.
+
+**Partly replaced** by [volume-format-3](volume-format-3.md): reads now ask the witnesses too.
+
 A tester saved a write on a node that was cut off, put the whole machine back to a snapshot from before, healed the cut and restarted it. The volume gave the old data, and was listed as `ok`.
 The manual had promised that a snapshot is found out once a witness answers.
 

@@ -1,5 +1,7 @@
 # Stripes across racks, and adoption
 
+**Result.** Where whole copies do not fit, mirrors keep the parity of pages from several racks. After a rack's loss, 1% to 9% of its pages came from disk, in place of 93%.
+
 ## The problem
 
 With 69% of idle memory in use, under a third of the pages had a [second copy](second-copies.md). A rack's death sent the jobs to their disks.

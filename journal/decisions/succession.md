@@ -1,5 +1,7 @@
 # Coordinator succession
 
+**Result.** If the coordinator fails, ten ranked successors take over a sixteenth of an epoch apart. A new plan is then in force within about two epochs.
+
 ## Problem
 
 In the original design the node with the largest weight coordinates next, and nothing happens if it

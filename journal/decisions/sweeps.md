@@ -1,5 +1,7 @@
 # Choosing victims by sweeping regions
 
+**Result.** One policy sweeps regions of 128 pages, and evicts the runs that pay. It gives longer runs than the queues did, but eviction still bound one process at about 50,000 pages a second.
+
 ## Problem
 
 Each page that arrives needs an eviction, and shards want 200,000 a second from one process. Each run of victims interrupts every core that the process is using.

@@ -1,5 +1,7 @@
 # Bytes for each page
 
+**Result.** Packed entries, and numbers only as wide as they must be, took the tables from 0.80% of an owner's memory to 0.47%. The target is 0.5%.
+
 An owner of 8 GiB with a job of 1.4 times that spent 0.62% of its memory on tables, against a target of
 0.5%. That run is short, and only two fifths of its pages have been stored. Left for 200 s, it took 0.80%.
 

@@ -1,5 +1,9 @@
 # How fast a real job turns over foreseen pages
 
+**Result.** Up to three evicting threads, guesses in groups and help from workers took `random-writes` from 28,000 pages a second to about 80,000.
+
+**Partly replaced.** [Shards](shards.md) have taken the workers' place.
+
 ## Problem
 
 `random-writes` turned over about 35,000 pages a second. The link carries 152,000, and [a driver](foreseen-pages.md) with perfect hints had reached 110,000.

@@ -1,5 +1,9 @@
 # Changes that the kernel does not report, or reports late
 
+**Result.** Calls that change memory without an event are refused by a seccomp filter or found by a second userfaultfd. Each suspected race gave a wrong byte at the first try, and was closed.
+
+**Partly replaced.** Guards are now [refused everywhere](../bugs/fill-erases-a-guard.md).
+
 ## Problem
 
 The node follows a job's memory by the userfaultfd's events. Some calls raise none, one event comes before

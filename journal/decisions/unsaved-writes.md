@@ -1,5 +1,7 @@
 # Answered writes outlive their daemon
 
+**Result.** A volume's write is copied to `run_dir` before it is answered, so that it outlives the daemon. That made unflushed writes two to eight times as slow, on a busy machine.
+
 A write was answered while it was in the daemon's memory alone. After a crash, one client was told by an EIO. NBD has no identity of a client, so
 [the wrong one could be told](../bugs/reader-uses-up-word-of-lost-writes.md), and reads gave old bytes meanwhile.
 

@@ -1,5 +1,7 @@
 # A change that passes the lease ends the job
 
+**Result.** A job whose paged file had changed past its lease got status 125, by one look before its report.
+
 **Replaced.** [Only an index is paged](only-indexes-are-paged.md) now. This is how it was up to 0.5.0.
 
 ## The problem

@@ -1,5 +1,7 @@
 # A verifier for scouts that read in place
 
+**Result.** A small verifier, written apart from the translator, confines a scout's stores by the gs prefix and its jumps by a table. Confined stores cost nothing that we could measure.
+
 ## The problem
 
 Scouts used to read their job through `/proc`, and cost 6 to 22 times the program's CPU, over half of it in `pread`. A prototype that read the job's memory in place cost under three times.

@@ -1,5 +1,9 @@
 # Evicting neighbours together
 
+**Result.** A victim's neighbours leave with it if their like return about as late. That gave runs of up to 7 pages, and so fewer interrupts, for hardly more misses.
+
+**Replaced** by [sweeps](sweeps.md).
+
 ## Problem
 
 With 16 threads the agent spent 13 µs on each eviction, nearly all of it in interrupting the job's other

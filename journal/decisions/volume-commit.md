@@ -1,5 +1,9 @@
 # Saving a volume
 
+**Result.** A volume is a copy-on-write tree with two roots, written in an order in which damage never brings back older data.
+
+**Partly replaced.** A commit now takes six requests in place of four, as the options below say, and the format [is 3](volume-format-3.md).
+
 ## Problem
 
 What was flushed must survive a power loss at any instant, and damage on disk must never bring back an

@@ -1,5 +1,7 @@
 # A volume's reserve is allotted in its own file
 
+**Result.** Each written volume holds 2 to 6 MiB of the disk by `fallocate`, so that it can flush and trim on a full one.
+
 A log must write before it can free. Its reserve was a reading of the disk's free space, which [its own cleaner](../bugs/waiting-strict-volume-fills-the-disk.md) or
 [any other file](../bugs/cleaner-takes-the-last-megabytes.md) could use up.
 

@@ -1,5 +1,7 @@
 # What waits for a file system
 
+**Result.** Threads, queues and turns are divided by user and by device, so one hung file server uses up no pool that others need.
+
 **The problem.** Nothing that one file server does may use up a pool that others need. Threads were divided by user alone, and turns not at all. Every mount and most pins are root's.
 
 ## Pools

@@ -1,5 +1,9 @@
 # Wake-ups on the fault path
 
+**Result.** The node polls for 400 µs after each fault, unless it is being preempted. That gains a lone thread 28% where a core is spare.
+
+**Partly replaced.** A busy process's faults now go to [shards](shards.md).
+
 ## Problem
 
 The node saw a remote fault take 176 µs, and the job saw it take 245 µs. The rest was two sleeping

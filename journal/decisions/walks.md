@@ -1,5 +1,7 @@
 # What the assemblers waited for
 
+**Result.** A miss at the edge of a page fetches the next 32, and a few like rules cover assemblers' short walks. MEGAHIT's waits fell from 33,000 to about 19,000.
+
 ## Problem
 
 With run-ahead, MEGAHIT and SPAdes were two thirds of the night's work, and scouts did little for

@@ -1,5 +1,7 @@
 # The wire: replays, and a network delay that is honest
 
+**Result.** A node asks which boot has an address before it sends there, so no datagram can be replayed to a later daemon. A local cluster counts its 150 µs from when a request left.
+
 ## Messages to a boot that is not known
 
 Every datagram names the receiver's boot id, and a window of sequence numbers rejects repeats within

@@ -1,5 +1,9 @@
 # Noticing an old copy of a volume's disk
 
+**Result.** A node tells a few others of each commit, and does not wait for them. So an old copy of its disk is found out.
+
+**Partly replaced** by the fixes of [old-disk](../bugs/old-disk.md). [Strict volumes](strict-volumes.md) do wait.
+
 A disk that is restored from a snapshot passes every checksum, so the node served data older than what it had
 flushed, and listed the volume as "ok". Nothing on that disk can tell. Only another machine can.
 

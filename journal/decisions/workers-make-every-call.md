@@ -1,5 +1,7 @@
 # Workers make every call
 
+**Result.** The workers had been off under real jobs. They then stayed on, and made all of the loop's system calls for pages.
+
 **Replaced** by [shards](shards.md) and [serving threads](serving-threads.md).
 
 ## Problem

@@ -1,5 +1,9 @@
 # Workers beside the loop
 
+**Result.** A pool of threads beside the loop sent datagrams, installed pages and woke threads. bwa and minimap2 gained 7% and 10%.
+
+**Replaced** by [shards](shards.md) and [serving threads](serving-threads.md).
+
 ## Problem
 
 The daemon's one thread was full at 45,000 to 80,000 pages a second, and a 10 Gb/s link carries 152,000. In a profile

@@ -1,5 +1,9 @@
 # Writing less to disk
 
+**Result.** Neither compressing pages for the disk nor logging their changes was built, since even free writes would have saved MEGAHIT only 3%.
+
+**Partly replaced.** Tables that are updated at random have [patches](patches.md), and SPAdes's own files [are no longer paged](only-indexes-are-paged.md).
+
 ## Problem
 
 A dirty page may go to a lender only once it is on disk, and two thirds of MEGAHIT's evictions are

@@ -1,5 +1,7 @@
 # Heaps that are written
 
+**Result.** Patches keep changed words in place of blocks, and lent pages go first while victims need a write. A table that is updated at random then wrote 440 MB in place of 716.
+
 ## The roofline
 
 `random-writes` makes 7.5 million updates in a table of 1,434 MiB on a node of 1 GiB. It took 100 s, and the aim is 36.

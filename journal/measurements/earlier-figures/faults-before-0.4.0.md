@@ -1,7 +1,7 @@
 # Faults before the last checks of 0.4.0
 
 All but the first section are of release 0.2.0, on 8-core AMD EPYC virtual machines with Linux 7.3 that ran nothing else, unless a section says
-otherwise. [Promises](../../../docs/promises.md) explains the commands, and [the journal](../checking.md) has earlier runs.
+otherwise. [Promises](../../../docs/promises.md) explains the commands, and [the journal](../../decisions/checking.md) has earlier runs.
 
 ## Right answers
 
@@ -38,7 +38,7 @@ without `--images`, and a report without the fields `advice` and `programs`.
 | Not traced: a job of four processes that was taken over | 1 | 5.5 MB |
 | Not traced: one reading of `/proc`, in `restarts-imports` | 1 | 1% of the node |
 
-[The journal](../checking.md#whose-failures-they-were) says how the causes are told apart.
+[The journal](../../decisions/checking.md#whose-failures-they-were) says how the causes are told apart.
 
 ## The wait for a page
 
@@ -74,7 +74,7 @@ The other columns are the node's, for the whole run, and the queue's cover all u
 | 200,000 random reads of 90 MB | 12.86, 22.47, 11.90 s | 17.07, 18.37, 12.29 s | **+32.7%, a miss** |
 
 The slowest run was an undisturbed one, so these runs cannot tell what the loss costs. The machine's host
-[may have taken its cores](../checking.md#a-failed-run-of-loss) meanwhile.
+[may have taken its cores](../../decisions/checking.md#a-failed-run-of-loss) meanwhile.
 
 ## Own demand
 

@@ -1,5 +1,7 @@
 # Checking scouts in place, racks and outages
 
+**Result.** Rounds with traps for scouts, lost racks and long outages reach what the earlier rounds had passed by. They found no wrong byte, two broken promises that were then fixed, and some small excesses.
+
 ## The problem
 
 Scouts now run in the job's own memory, lenders pass pages on, mirrors keep stripes, and several threads evict. The old rounds would have passed without

@@ -66,7 +66,7 @@ The toy has 64 threads that touch fresh 8 KB pages at random and check them. Han
 | 8 | 8 | 261 | 16 | 220; 605 |
 
 So threads and sockets alone cannot take one process past 46% of the link. Four userfaultfds, each for a quarter of the addresses, pass the target in the toy.
-[The cause](workers.md) is that the kernel interrupts the sleeper's core while it holds the descriptor's lock.
+[The cause](../decisions/workers.md) is that the kernel interrupts the sleeper's core while it holds the descriptor's lock.
 
 An idle-priority spinner for each core made it worse: 53, 50 and 131 thousand, against 70, 67 and 192. Keeping cores awake in that way is not worth building.
 

@@ -1,5 +1,7 @@
 # Checking the promises from outside
 
+**Result.** The promises are checked from outside: clients only record what they send and get, and a checker judges that record. Mutants of the product show that it can fail.
+
 The checker in `tests/promises` was written from the promises and the manual, before its author had read
 any of `src/`. The code was read only afterwards, to write the mutants.
 
@@ -121,7 +123,7 @@ that needed it. Most only moved fixtures or followed an interface. These changed
 
 | Test | Change | Judgement |
 |---|---|---|
-| `congestion_test` | Eight stuttering lenders could cause no disk read, and now one for each fault that waited 13 ms. | Looser, and needed for a wait under 15 ms. The waits in it are tighter. [The price](../decisions/silent-lenders.md#a-deadline-of-13-ms) is a tenth more read from disk. |
+| `congestion_test` | Eight stuttering lenders could cause no disk read, and now one for each fault that waited 13 ms. | Looser, and needed for a wait under 15 ms. The waits in it are tighter. [The price](silent-lenders.md#a-deadline-of-13-ms) is a tenth more read from disk. |
 | `headroom_test` | Pages may be dropped over 75 ms instead of 25, if their memory is freed in 25. | It took a fake lender's word for the freeing. `hosted_pages_test` now checks that with `mincore`. |
 | `cold_start_test` | A share may take 5 ms to leave. | It leaves in slices, and a new test bounds them. |
 | `guide_test` | A scout is given up when it waits for a core four times as long as it runs, not as long. | Looser, as the rule now is on purpose (458b0be). It is about speed only. |
@@ -242,7 +244,7 @@ lack of evidence, since every job was paged from its start. On 512 MiB, 47 of 69
 
 ### An emptied file
 
-[The argument](../decisions/changing-files.md#the-moment-after-o_rdonly--o_trunc) that `O_RDONLY | O_TRUNC` gives a job no wrong byte withstood these tries, of which
+[The argument](changing-files.md#the-moment-after-o_rdonly--o_trunc) that `O_RDONLY | O_TRUNC` gives a job no wrong byte withstood these tries, of which
 `test_emptied_files.py` keeps the first three.
 
 | Try | Result |
@@ -332,11 +334,11 @@ Three rounds of the short form failed once a file was no longer taken over late.
 |---|---|
 | Jobs that map their own file use the client without raw calls. | Right. With the other, the file is not paged once its seal is outdated, so `threads`, `damaged` and `unsealed` would have passed without reaching it. `unsealed` now demands a paged file. |
 | The short form expects an excess beside an unsealed file that a program with raw calls maps. | **Weaker.** It is the stated cost of stopping no thread. `raw-calls` and `emptied` showed it at up to 15 MB over a limit of 16. |
-| It also came to expect one beside a file that had fitted. | **Weaker, and it hid a regression.** In `hidden-pool`, 32 MiB of files fitted a node of 32, only five eighths were charged, and the heap then took the job 6.8 MB over in every play. Files now stay with the kernel only as far as they can be charged, and that excuse went. It [has come back](../decisions/open-bugs-tests.md#the-audits-rows). |
+| It also came to expect one beside a file that had fitted. | **Weaker, and it hid a regression.** In `hidden-pool`, 32 MiB of files fitted a node of 32, only five eighths were charged, and the heap then took the job 6.8 MB over in every play. Files now stay with the kernel only as far as they can be charged, and that excuse went. It [has come back](open-bugs-tests.md#the-audits-rows). |
 
 ### After the last fixes
 
-The [figures](earlier-figures/faults-before-0.4.0.md#right-answers) replace a run of the 110 rounds at e8ff1c1, with the seed 4103 and 3,345 faults. That had no wrong byte or hang, and failed `no-excess` in 35 rounds and `memory` in 30.
+The [figures](../measurements/earlier-figures/faults-before-0.4.0.md#right-answers) replace a run of the 110 rounds at e8ff1c1, with the seed 4103 and 3,345 faults. That had no wrong byte or hang, and failed `no-excess` in 35 rounds and `memory` in 30.
 
 A tester who had written none of the last fixes also ran these, beside 0.3.0.
 
@@ -357,7 +359,7 @@ The figures for own demand, which are still in the manual, were taken at 09eac31
 `tests/promises/run faults` at 073b092: all 35 rounds with the seeds 13101 and 13102, four rounds at once on three 8-core
 machines. It found no wrong byte, lost write or hang. **It found the memory promise broken by four jobs.** Each forked, and was over
 its limit of 16 MiB for a moment, by 0.3 to 2.1 MiB, with neither a stop nor unpaged memory to explain it. Three had the seed 13102,
-and they were in the rounds `threads` and `lines`. [The cause](../decisions/excess.md#forks-that-went-over) has been removed since.
+and they were in the rounds `threads` and `lines`. [The cause](excess.md#forks-that-went-over) has been removed since.
 
 | | |
 |---|---|

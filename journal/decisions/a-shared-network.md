@@ -1,5 +1,7 @@
 # Sharing a congested network
 
+**Result.** The bound on pages in flight falls by 30% at a loss, grows by the round and yields to a standing queue. Behind a link of 1 Gb/s, losses fell from 72% to at most 2%, and a TCP flow beside it gets 70% of the link.
+
 ## The problem
 
 Eight owners scanned their heaps behind one link of 1 Gb/s. They lost 72% of their packets, sent each page seven to twelve times, and read more from disk than from lenders.

@@ -1,5 +1,7 @@
 # A benchmark of twelve tools
 
+**Result.** A benchmark of twelve tools has a half for tuning and a half that is held out. So no mechanism can be tuned to the nights alone.
+
 ## The problem
 
 The nights have three real programs, and all three are listed for lines. Programs that nobody had tuned on took 14 times their time in RAM, and

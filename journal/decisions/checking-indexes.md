@@ -1,5 +1,7 @@
 # Checking readers of an index
 
+**Result.** Readers of an index record when each call began and ended, and the checker allows the versions that the file can have had meanwhile. Its second seed found a wrong answer in a mount.
+
 ## The problem
 
 Reads of an index now come from the cluster, in jobs and through mounts. The rounds' jobs only mapped their shared file or read it whole, and its

@@ -1,9 +1,9 @@
 # Speed on small nodes, up to b0467c2
 
 These were the published figures while jobs had one thread and nodes 64 MB. Today's are in
-[speed.md](../measurements/earlier-figures/speed.md).
+[speed.md](speed.md).
 
-[benchmarks.md](../../docs/benchmarks.md) describes each benchmark. All machines are AMD EPYC VMs with Linux 7.3
+[benchmarks.md](../../../docs/benchmarks.md) describes each benchmark. All machines are AMD EPYC VMs with Linux 7.3
 that ran nothing else. They differ by up to twice in what a wake-up costs, and drift with their hosts' other
 guests, so compare within a table only.
 
@@ -36,7 +36,7 @@ was nearly undisturbed, and only it meets the target.
 
 Run-ahead removes most short waits, so those for the disk make up more of the rest. MEGAHIT, which takes
 56 s in RAM, is nearly half of the night's work. A lender's job and its twin differ by up to a third either way
-on so busy a machine: [gates.md](../measurements/earlier-figures/gates-of-0.2.0.md) measures that apart.
+on so busy a machine: [gates.md](gates-of-0.2.0.md) measures that apart.
 
 In a separate comparison on a 32-core machine with slow wake-ups, d6d1430 made 1,065, 1,172 and 1,123 jobs an hour:
 1.17 times 0.1.0 (936, 958, 987) and 2.16 times the baseline (520, 521, 530). On another, with `--churn 10`, it made
@@ -76,7 +76,7 @@ faults a second on 32 cores with no network at all, since the kernel wakes its t
 
 A rewrite can beat the disk because part of the heap stays resident from one pass to the next.
 
-[sharing.md](../measurements/earlier-figures/sharing.md) has the lent memory of 40 bwa jobs, and [run-ahead.md](../measurements/earlier-figures/run-ahead.md) other programs.
+[sharing.md](sharing.md) has the lent memory of 40 bwa jobs, and [run-ahead.md](run-ahead.md) other programs.
 
 ## One fault, and one pass
 
@@ -108,7 +108,7 @@ Seconds, on 8 cores (`micro nvme kernel`). The `hdd` rows are from above, and th
 | `--disk nvme`, lending, 0.1.0 | 7.5 (7.5–7.9) | 12.4 (12.3–12.9) | 5.2 (4.9–5.5) |
 | The kernel's paging of the mapped index in a 64 MiB cgroup, from the VM's own fast disk (one run) | 33.5 | | |
 
-Lending pays when the disk is slow. A node whose disk is quicker [reads that instead](../../docs/design.md#disk-or-lender),
+Lending pays when the disk is slow. A node whose disk is quicker [reads that instead](../../../docs/design.md#disk-or-lender),
 and loses little or nothing. So it is with a sealed index in the heap (`micro nvme-sealed`; kraken2 five times):
 
 | `--disk nvme`, sealed | kraken2 | bwa |

@@ -1,5 +1,7 @@
 # Sharing a process with other tools
 
+**Result.** The agent passes calls on to other preloaded libraries, and uses none of theirs itself. Programs with a sanitizer, or under Valgrind, run unpaged with a warning.
+
 ## Preloaded libraries
 
 The agent's `read` called libc's directly, so a user-space file system or a profiler behind it saw

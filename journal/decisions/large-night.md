@@ -1,5 +1,7 @@
 # The large night
 
+**Result.** The main benchmark is a queue of seven jobs on indexes of 1.4 GiB. Those are built in minutes, from copies of real sequence with the bases renamed.
+
 ## The problem
 
 The night's jobs have one thread and nodes of 64 MB. A real job has 8 threads or more and an index of

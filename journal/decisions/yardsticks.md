@@ -1,5 +1,7 @@
 # Yardsticks for placement
 
+**Result.** Placement is compared with separate models of exact LRU, the original policy and random placement, over the same traffic.
+
 The current figures are in docs/figures/herding.md.
 
 ## Models, not plug-ins
