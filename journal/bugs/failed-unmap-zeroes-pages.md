@@ -60,7 +60,7 @@ it after `MADV_FREE`, a second sign must agree. `overflow_and_fail_from_an_untou
 
 **Tests.** Those of `test_failed_calls.py`. Each scenario with raw calls that must pass gave zeros or was ended without the fix.
 
-**Cost.** One more call to the node for each `munmap` and `MAP_FIXED` of a paged process, which made them 35% and 53% slower ([figures](../../docs/figures/speed.md)). The event of a raw unmap is applied some 50 µs later,
+**Cost.** One more call to the node for each `munmap` and `MAP_FIXED` of a paged process, which made them 35% and 53% slower ([figures](../measurements/earlier-figures/speed-before-0.6.0.md)). The event of a raw unmap is applied some 50 µs later,
 and takes one more question to the kernel. If the range is watched again by then, the node reads `pagemap`, and for a range without a resident page `smaps` too.
 
 ## What the signs left open

@@ -4,7 +4,7 @@
 
 ## Problem
 
-kraken2 went from 3 times its time in RAM at 1.1 times a node to 53 times at 1.4, and nobody can choose `--time` from that. The aim was a curve from one run, within 30%. **It is missed for half of the points** ([figures](../../docs/figures/scheduler.md#forecasts)).
+kraken2 went from 3 times its time in RAM at 1.1 times a node to 53 times at 1.4, and nobody can choose `--time` from that. The aim was a curve from one run, within 30%. **It is missed for half of the points** ([figures](../measurements/earlier-figures/scheduler-before-0.6.0.md#forecasts)).
 
 ## The model
 

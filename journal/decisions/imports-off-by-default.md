@@ -17,4 +17,4 @@ The node checks too, since only it looks at an entry's texts. `test_a_job_that_d
 
 Each job that reads an index into its heap reads it from the file, and lends a copy of its own. With imports, [forty bwa jobs](heap-sharing.md) held 1.4 times their index
 in shared pages. Lenders therefore fill sooner, and a file server is read once for each job. The cost in time was not measured apart from
-[the other defaults](../../docs/figures/speed.md). Mapped indexes are shared as before.
+[the other defaults](../measurements/earlier-figures/speed-before-0.6.0.md). Mapped indexes are shared as before.

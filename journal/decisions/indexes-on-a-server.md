@@ -12,7 +12,7 @@ Fifty nodes read a mapped index 1.8 to 2.3 times. The rules were made for each n
 100 ms, and a claim lapsed after 1 s. A server's queue is longer than that, and whoever gives up joins it.
 
 Now a loader renews its claim, read-ahead waits while the claim lasts, and a fault waits 45 ms. These changes were measured only together: 1.22 and 1.10 reads.
-[The figures](../../docs/figures/cold-start.md) have the other ways. Three of them miss 1.3, and all miss 3 s. A second wave alone takes 2.4 s or more, in all ways but the mount's, so cores set the time.
+[The figures](../measurements/earlier-figures/cold-start-before-0.6.0.md) have the other ways. Three of them miss 1.3, and all miss 3 s. A second wave alone takes 2.4 s or more, in all ways but the mount's, so cores set the time.
 Our guess for the extra reads is faults that pass their deadline while a lender waits for a core. We have not shown that.
 
 Readers ask the home whether a load has ended. Having the home tell them was not built: asking less often as readers grow bounds its load too, and needs no state.

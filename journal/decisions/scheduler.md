@@ -29,7 +29,7 @@ told late, which errs on the safe side, and no path that frees a copy needed a c
 | `sacctmgr modify resource` | Not built. It needs slurmdbd, and `license_job_test` gives an error, not a wait, for a job that wants more than the count of the moment. |
 | **A reservation of the surplus** | Jobs wait, and it can grow past the licences that are in use. |
 
-Licences finished 8% to 61% more jobs an hour than turns ([figures](../../docs/figures/scheduler.md)). Five jobs ran at once, and not eight. The first pair of runs was on an earlier build.
+Licences finished 8% to 61% more jobs an hour than turns ([figures](../measurements/earlier-figures/scheduler-before-0.6.0.md)). Five jobs ran at once, and not eight. The first pair of runs was on an earlier build.
 The count dips while a prolog holds memory that its job has yet to touch, which only delays the next start. Jobs that share one index each take licences for it. That is open.
 
 ## Fair shares

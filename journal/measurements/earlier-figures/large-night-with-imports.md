@@ -1,6 +1,6 @@
 # The large night while imports were still on
 
-The method is that of [the current figures](../../../docs/figures/speed.md).
+The method is that of [the current figures](speed-before-0.6.0.md).
 
 | `bench/run night --large` | 0.2.0 (ca61419) | 1dd84dc, where imports were still on |
 |---|---|---|

@@ -2,7 +2,7 @@
 
 `bench/run cold_start` has 50 nodes open one index of 96 MiB at once, beside 20 idle ones, and again 10 s later. Their one server gives 100 MB/s, so one read takes 1.0 s.
 The nodes have `nvme` disks. All ran at 5a284681, on one machine of 32 cores that ran nothing else. Each figure is one run, of release 0.4.0.
-In 0.5.0 [an unsealed index is read twice](../../journal/measurements/cost-of-the-fixes.md#a-cold-index-mounts-and-volumes).
+In 0.5.0 [an unsealed index is read twice](../cost-of-the-fixes.md#a-cold-index-mounts-and-volumes).
 
 | Way | Reads of the file, cold | Seconds | Reads in the second wave |
 |---|---|---|---|

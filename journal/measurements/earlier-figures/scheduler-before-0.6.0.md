@@ -9,7 +9,7 @@ so eight jobs at once ask for 1.9 times the idle memory. The two ways ran altern
 
 | | Jobs an hour, three runs | Slowest job, s | Most pages that a job read from disk |
 |---|---|---|---|
-| [Licences](../reference/slurm.md#the-queue) | 2,297, 2,422, 2,258 | 6.9, 7.1, 12.0 | 1, 2, 10 |
+| [Licences](../../../docs/reference/slurm.md#the-queue) | 2,297, 2,422, 2,258 | 6.9, 7.1, 12.0 | 1, 2, 10 |
 | Turns alone | 2,123, 1,508, 1,549 | 15.5, 21.2, 26.8 | 2,791, 3,055, 2,828 |
 
 ## Forecasts
