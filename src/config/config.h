@@ -78,6 +78,8 @@ struct Config {
   bool lend_when_busy = false;
   /// The most that a job may keep on lenders unless it asks for an amount.
   std::optional<uint64_t> borrow_bytes;
+  /// The most that one user's jobs on this node keep there together, whatever they ask for.
+  std::optional<uint64_t> max_borrow_bytes;
   /// The account whose seals all users share, as they do root's.
   uint32_t sealer = 0;
   /// The files in these are indexes for all users, and need no seal.

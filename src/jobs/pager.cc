@@ -429,6 +429,10 @@ void Pager::set_default_borrow(uint64_t bytes) {
   lobby_->allocations().default_borrow_pages = bytes / kPageBytes;
 }
 
+void Pager::set_max_borrow(uint64_t bytes) {
+  lobby_->allocations().max_borrow_pages = bytes / kPageBytes;
+}
+
 void Pager::set_shard_ports(ShardPorts& ports) { lobby_->set_shard_ports(ports); }
 
 void Pager::set_lift_cgroups(std::vector<std::string> names) {

@@ -29,6 +29,8 @@ class Pager {
   void set_full_disk_wait(Duration wait);
   /// As Config::borrow_bytes.
   void set_default_borrow(uint64_t bytes);
+  /// As Config::max_borrow_bytes.
+  void set_max_borrow(uint64_t bytes);
   /// For threads that fetch lines. They outlive this.
   void set_shard_ports(ShardPorts& ports);
   /// As Config::lift_cgroups.

@@ -68,6 +68,7 @@ Node::Node(EventLoop& event_loop, Config node_config, const kept::Estate* earlie
   cache.owner.borrowing().links.outward.cap(config.max_gbps * 1e9);
   transport.shape_packets(config.dscp, config.mtu);
   if (config.borrow_bytes) pager.set_default_borrow(*config.borrow_bytes);
+  if (config.max_borrow_bytes) pager.set_max_borrow(*config.max_borrow_bytes);
   transport.cover_payloads(has_changed_key(config.key_file));
   transport.deliver_to(router);
 }

@@ -9,8 +9,8 @@
 
 namespace pagelend {
 
-/// The most that some sets may keep on lenders together: those of one job, or of all that belong to
-/// one of Slurm's. Their other pages stay on the node's own disk.
+/// The most that some sets may keep on lenders together: those of one job, of all that belong to
+/// one of Slurm's, or of all of a user's. Their other pages stay on the node's own disk.
 struct Allowance {
   static constexpr size_t kUnlimited = SIZE_MAX;
 
@@ -55,9 +55,11 @@ struct Allowance {
     size_t pages_ = 0;
   };
 
-  size_t lowest_limit() const { return outer ? std::min(limit, outer->limit) : limit; }
+  size_t lowest_limit() const { return outer ? std::min(limit, outer->lowest_limit()) : limit; }
 
   uint32_t user = 0;
+  /// It is the site's `max_borrow`, which no option raises.
+  bool is_sites = false;
   /// All are in pages.
   size_t limit = kUnlimited;
   size_t used = 0;

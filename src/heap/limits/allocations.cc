@@ -157,16 +157,19 @@ Allowance Allocations::allowance_for(uid_t user, const std::string& step,
     if (bytes != 0) return bytes / kPageBytes;
     return has_asked ? Allowance::kUnlimited : default_borrow_pages;
   };
-  Allowance own{.limit = limit_for(terms.borrow_bytes)};
-  if (step.empty()) return own;
   std::erase_if(allowances_, [](const auto& known) { return known.second.expired(); });
-  std::weak_ptr<Allowance>& shared = allowances_[{user, slurm_job_of(step)}];
-  own.outer = shared.lock();
-  if (!own.outer) {
-    shared = own.outer =
-        std::make_shared<Allowance>(Allowance{.limit = limit_for(terms.slurm_borrow_bytes)});
-  }
-  return own;
+  std::shared_ptr<Allowance> outer;
+  const auto join = [&](const std::string& name, const Allowance& if_first) {
+    std::weak_ptr<Allowance>& known = allowances_[{user, name}];
+    known = outer = known.expired() ? std::make_shared<Allowance>(if_first) : known.lock();
+  };
+  if (max_borrow_pages != Allowance::kUnlimited)
+    join("", {.is_sites = true, .limit = max_borrow_pages});
+  // A user chooses the step's name, so no name may pass for the site's.
+  if (!step.empty())
+    join("job " + slurm_job_of(step),
+         {.limit = limit_for(terms.slurm_borrow_bytes), .outer = outer});
+  return {.limit = limit_for(terms.borrow_bytes), .outer = outer};
 }
 
 // A Slurm job's own cgroups are the one that is named after it, and those of its steps and tasks.

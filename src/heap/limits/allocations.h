@@ -50,6 +50,8 @@ class Allocations {
 
   /// For a job that asks for no amount.
   size_t default_borrow_pages = Allowance::kUnlimited;
+  /// For all of one user's jobs together, whatever they ask for.
+  size_t max_borrow_pages = Allowance::kUnlimited;
   /// As Config::lift_cgroups.
   std::vector<std::string> lift_cgroups;
   /// Ends the jobs of a lifted cgroup that stays over its owner's limit.
@@ -99,7 +101,7 @@ class Allocations {
   std::atomic<bool> is_restoring_ = false;
   std::map<std::filesystem::path, Watched> cgroups_;
   std::map<std::pair<uid_t, std::string>, Step> steps_;
-  /// By Slurm job.
+  /// By user and Slurm job. The one without a job is for all of that user's.
   std::map<std::pair<uid_t, std::string>, std::weak_ptr<Allowance>> allowances_;
   Timer update_;
   Timer update_steps_;

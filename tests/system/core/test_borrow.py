@@ -39,6 +39,22 @@ def test_a_slurm_jobs_steps_share_its_limit_even_if_one_asks_for_more(make_site)
         assert lent(site) <= 8 * MIB
 
 
+def test_no_option_or_second_job_raises_the_sites_cap(make_site, work):
+    site = make_site(3, memory="32M", max_borrow="8M")
+    step = {**os.environ, "SLURM_JOB_ID": "7", "PAGELEND_SLURM_BORROW": "100G"}
+
+    def greedy(name):
+        options = ["--borrow", "100G", "--report", work / name]
+        return site.command(0, "run", *options, "--", *heap_command(32))
+
+    with heap_job(greedy("first")) as first, heap_job(greedy("second"), env=step) as second:
+        wait_for(lambda: first.check() or second.check() or lent(site) > 6 * MIB, "them to borrow")
+        assert lent(site) <= 8 * MIB
+    for name in ("first", "second"):
+        report = json.loads((work / name).read_text())
+        assert report["peak_borrowed_bytes"] <= report["borrow_limit_bytes"] == 8 * MIB
+
+
 def test_the_limit_outlasts_a_restart(make_site, work):
     site = make_site(2, memory="32M")
     options = ["--borrow", "8M", "--report", work / "report"]

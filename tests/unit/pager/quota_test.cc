@@ -278,6 +278,24 @@ TEST_F(QuotaTest, ACgroupIsOneAllocationAndGivesWayToItsOtherPrograms) {
   EXPECT_EQ(first[1]->cap() * kPageBytes, 186 * kMiB);
 }
 
+TEST_F(QuotaTest, AUsersJobsShareTheSitesCapWhateverTheyAskFor) {
+  const FakeMachine machine;
+  Allocations allocations(timers, kLimit, machine.path());
+  allocations.max_borrow_pages = 100;
+  const kept::Terms greedy{.borrow_bytes = 900 * kMiB, .slurm_borrow_bytes = 900 * kMiB};
+  Allowance first = allocations.allowance_for(1, "", greedy);
+  Allowance::Use use(&first);
+  use.count(70);
+  for (const char* step : {"", "7.0", ".", ".0"}) {
+    Allowance same_user = allocations.allowance_for(1, step, greedy);
+    EXPECT_EQ(same_user.lowest_limit(), 100);
+    EXPECT_EQ(Allowance::Use(&same_user).room(0), 30);
+  }
+  Allowance other_user = allocations.allowance_for(2, "7.0", greedy);
+  EXPECT_EQ(Allowance::Use(&other_user).room(0), 100);
+  EXPECT_EQ(allocations.allowance_for(2, "", {.borrow_bytes = 9 * kPageBytes}).lowest_limit(), 9);
+}
+
 TEST_F(QuotaTest, ALimitThatIsSetAfterAJobsStartBindsIt) {
   const FakeMachine machine;
   machine.set_available(900);
