@@ -10,6 +10,7 @@ namespace pagelend {
 Controls::Controls(Node& node, const swap::NodeShare& swap)
     : node_(node), swap_(swap), expected_(node.cache) {
   node.router.on<StatusRequest>([this](const Peer& from, StatusRequest& request, Bytes) {
+    drain_.obey(request.order);
     const StatusReply reply{request, status_for_survey()};
     if (reply.status.size() <= StatusReply::kMaxStatusBytes) node_.router.send(from, reply);
   });
@@ -42,10 +43,11 @@ Controls::Controls(Node& node, const swap::NodeShare& swap)
       return Json::object();
     });
   };
-  on_order("drain", [this](const Json& request) {
-    const bool on = request.at("on");
-    node_.cache.epochs.drain(on);
-    spdlog::info(on ? "draining" : "lending again");
+  on_order("drain", [this](const Json& request) { drain_.set(request.at("on")); });
+  node.admin.on("lasting_drain", [this](const Json& request, const Caller& caller) {
+    caller.require_admin();
+    drain_.obey({request.at("number"), request.at("on")});
+    return status();
   });
   on_order("expect", [this](const Json& request) {
     expected_.add(request.at("name"), request.at("bytes").get<uint64_t>() / kPageBytes,
@@ -73,6 +75,7 @@ Json Controls::status() const {
   constexpr size_t kMostListed = 256;
   constexpr size_t kMostAccounts = 16;
   Json status = node_status(node_);
+  status["drain"] = drain_.status();
   status["expected_jobs"] = expected_.size();
   status["jobs"] = status["jobs"].get<size_t>() + swap_.jobs().size();
   std::vector<JobFacts> listed = jobs();

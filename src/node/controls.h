@@ -1,5 +1,6 @@
 #pragma once
 
+#include "node/drain.h"
 #include "node/expected_jobs.h"
 #include "node/node.h"
 #include "node/survey_callers.h"
@@ -20,6 +21,7 @@ class Controls {
   Node& node_;
   const swap::NodeShare& swap_;
   ExpectedJobs expected_;
+  Drain drain_{node_.loop.timers(), node_.cache.epochs, node_.config};
   SurveyCallers callers_{node_.loop.timers(), node_.router, node_.config,
                          node_.cache.epochs.members()};
 };

@@ -172,14 +172,15 @@ class Surveyor {
     transport_.deliver_to(router_);
   }
 
-  Json status() {
+  Json status(const DrainOrders& orders = {}) {
     transport_.set_keys(load_key_file(key_file_));
     Json status;
     loop_.refresh_time();
-    survey_.start([&](const Survey::Statuses& statuses) {
+    const auto done = [&](const Survey::Statuses& statuses) {
       status = combine_statuses(names_, statuses, hosts_);
       loop_.stop();
-    });
+    };
+    survey_.start(done, orders);
     loop_.run();
     return status;
   }
@@ -283,6 +284,10 @@ StatusSource site_status_source(const std::filesystem::path& config_file) {
 
 StatusSource network_status_source(const Config& config, size_t padding) {
   return [surveyor = std::make_shared<Surveyor>(config, padding)] { return surveyor->status(); };
+}
+
+std::function<Json(const DrainOrders&)> network_commander(const Config& config) {
+  return std::bind_front(&Surveyor::status, std::make_shared<Surveyor>(config, 0));
 }
 
 }  // namespace pagelend

@@ -27,4 +27,7 @@ StatusSource site_status_source(const std::filesystem::path& config_file);
 /// The first of those two ways, for hosts that have been resolved. See Survey for `padding`.
 StatusSource network_status_source(const Config& config, size_t padding = 0);
 
+/// The same, but the nodes first obey these orders.
+std::function<Json(const DrainOrders&)> network_commander(const Config& config);
+
 }  // namespace pagelend

@@ -23,8 +23,10 @@ Survey::Survey(Timers& timers, Router& router, std::vector<Host> hosts, size_t p
   router.on<StatusReply>([this](const Peer&, StatusReply& reply, Bytes) { heard(reply); });
 }
 
-void Survey::start(Done done) {
+void Survey::start(Done done, DrainOrders orders) {
   done_ = std::move(done);
+  orders_ = std::move(orders);
+  orders_.resize(hosts_.size());
   ++number_;
   started_ = std::max(timers_.now(), started_ + kLeastInterval);
   statuses_.resize(hosts_.size());
@@ -43,8 +45,8 @@ void Survey::ask_some() {
     const uint32_t position = questions_.front().position;
     questions_.pop_front();
     if (!statuses_[position].empty()) continue;
-    router_.send({.address = hosts_[position].address}, StatusRequest{number_, position},
-                 {&payload, 1});
+    router_.send({.address = hosts_[position].address},
+                 StatusRequest{number_, position, orders_[position]}, {&payload, 1});
     questions_.push_back({timers_.now() + kAskAgainAfter, position});
     --burst;
   }

@@ -8,13 +8,25 @@
 
 namespace pagelend {
 
+/// A node obeys it only if `number` is one more than the orders that its boot has obeyed. So one
+/// that was held up on the network cannot undo a later one.
+struct DrainOrder {
+  /// Zero for no order.
+  uint32_t number = 0;
+  bool on = false;
+  static auto fields(auto& self) { return std::tie(self.number, self.on); }
+};
+/// In the order of the hosts, or empty.
+using DrainOrders = std::vector<DrainOrder>;
+
 struct StatusRequest {
   static constexpr uint8_t kType = 90;
   static constexpr bool kIsReply = false;
 
   uint64_t survey = 0;
   uint32_t position = 0;
-  static auto fields(auto& self) { return std::tie(self.survey, self.position); }
+  DrainOrder order;
+  static auto fields(auto& self) { return std::tie(self.survey, self.position, self.order); }
 };
 
 struct StatusReply {
@@ -46,7 +58,7 @@ class Survey {
   void set_hosts(std::vector<Host> hosts) { hosts_ = std::move(hosts); }
 
   /// Calls `done` once, within kTimeout of the survey's start. One at a time.
-  void start(Done done);
+  void start(Done done, DrainOrders orders = {});
 
  private:
   void ask_some();
@@ -59,6 +71,7 @@ class Survey {
   std::vector<std::byte> padding_;
   uint64_t number_ = 0;
   Time started_{};
+  DrainOrders orders_;
   Statuses statuses_;
   size_t unanswered_ = 0;
   struct Question {

@@ -1,1 +1,1 @@
-pagelend_test(node_test pagelend_node)
+pagelend_test(node_test pagelend_node pagelend_sim_epochs)
