@@ -10,7 +10,7 @@ import pytest
 from . import full_load, rounds, timing
 from .checker import Verdict, check
 from .checker.jobs import BY_FILE
-from .checker.verdict import MEMORY, NO_EXCESS, ONLY_SPEED
+from .checker.verdict import EVIDENCE, MEMORY, NO_EXCESS, ONLY_SPEED
 from .record import Record
 from .schedule import KINDS
 
@@ -47,6 +47,7 @@ SHARDED = {"shards": 6, "shards-changes": 5, "shards-index": 5, "shards-old-kern
 SHARDED |= {"hand-overs-shards": 5, "static-shards": 3}
 # Their jobs map no files, so they cannot meet the open bug.
 STRICT = "crashes stale ordinary flushes silent-witnesses replaced-files mounts strict".split()
+MOST_ROUNDS = 5
 OPEN_BUG = "memory that is left to the kernel, or goes back to it, can pass the limit"
 
 
@@ -64,23 +65,30 @@ def is_small_excess(promise, case):
     return promise == NO_EXCESS and excess and int(excess[1]) < 500_000
 
 
-def judge(record, is_known):
-    """Fails for the first case that is no open bug's, and gives the others."""
-    verdict = check(record)
-    broken = broken_by(verdict)
-    unknown = [": ".join(each) for each in broken if not is_known(*each)]
-    assert not unknown, f"BROKEN {unknown[0]}\n{verdict}\nThe record is in {record.folder}"
-    shutil.rmtree(record.folder, ignore_errors=True)
-    return broken
+def judge(plan, is_known, seed, faults):
+    """Fails for the first case that is no open bug's, and gives the others.
+
+    Whether a few faults meet a mechanism is a matter of timing. So further rounds follow until each
+    of the plan's has been reached, and all of them must keep every promise."""
+    known, unreached = [], plan.reaches
+    for more in range(MOST_ROUNDS):
+        record = Record(tempfile.mkdtemp(prefix="promises-"))  # Where other users can reach it.
+        rounds.play(replace(plan, reaches=()), record, seed + more, faults)
+        verdict = check(record)
+        known += broken_by(verdict)
+        unknown = [": ".join(each) for each in known if not is_known(*each)]
+        assert not unknown, f"BROKEN {unknown[0]}\n{verdict}\nThe record is in {record.folder}"
+        shutil.rmtree(record.folder, ignore_errors=True)
+        if not (unreached := [count for count in unreached if not verdict.counts[count]]):
+            return known
+    pytest.fail(f"BROKEN {EVIDENCE}: no {unreached[0]} in {MOST_ROUNDS} rounds\n{verdict}")
 
 
-def play(name, faults):
-    record = Record(tempfile.mkdtemp(prefix=f"promises-{name}-"))  # Where other users can reach it.
+def short(name):
     plan = rounds.ROUNDS[name]
     if plan.block_nodes:
         plan = replace(plan, style=replace(plan.style, seconds=(1, 2)), gap_s=0.4)
-    rounds.play(replace(plan, genomics=plan.genomics[:2]), record, seed=1, faults=faults)
-    return record
+    return replace(plan, genomics=plan.genomics[:2])
 
 
 MAY_SHOW_IT = pytest.mark.open_bug("kernels-mappings-pass-the-limit", OPEN_BUG, race=True)
@@ -90,15 +98,15 @@ MAY_SHOW_IT = pytest.mark.open_bug("kernels-mappings-pass-the-limit", OPEN_BUG, 
     "name", [name if name in STRICT else pytest.param(name, marks=MAY_SHOW_IT) for name in FAULTS]
 )
 def test_promises_hold_under_faults(name):
-    record = play(name, FAULTS[name])
-    broken = judge(record, lambda *each: name not in STRICT and shows_open_bug(*each))
+    is_known = (lambda *_: False) if name in STRICT else shows_open_bug
+    broken = judge(short(name), is_known, seed=1, faults=FAULTS[name])
     assert not broken, f"{OPEN_BUG}: {broken[0]}"
 
 
 @pytest.mark.open_bug("untraced-excesses", "it had an excess", race=True)
 @pytest.mark.parametrize("name", SHARDED)
 def test_promises_hold_while_shards_serve(name):
-    broken = judge(play(name, SHARDED[name]), is_small_excess)
+    broken = judge(short(name), is_small_excess, seed=1, faults=SHARDED[name])
     assert not broken, f"it had an excess: {broken[0]}"
 
 
@@ -121,10 +129,9 @@ def test_a_node_sleeps_once_its_shards_are_idle():
 
 
 @pytest.mark.open_bug("untraced-excesses", "it had an excess", race=True)
-def test_a_node_whose_disk_is_full_has_no_excess(tmp_path):
+def test_a_node_whose_disk_is_full_has_no_excess():
     plan = replace(rounds.ROUNDS["full-disks"], reaches=())
-    rounds.play(plan, record := Record(tmp_path), seed=2, faults=16)
-    broken = judge(record, shows_open_bug)
+    broken = judge(plan, shows_open_bug, seed=2, faults=16)
     assert not broken, f"it had an excess: {broken[0]}"
 
 
