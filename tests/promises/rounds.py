@@ -1168,6 +1168,55 @@ ROUNDS |= {
     for name in ("stretches-storm-shards", "storm-written-lines", "restarts-patches")
     for plan in [replace(ROUNDS[name], settings=FORCED_SHARDS)]
 }
+# Streams fetch 8 MB ahead here, and blocks that are written in order are evicted as fills.
+ROUNDS["sweeps"] = replace(
+    ROUNDS["shards"],
+    memory="192M",
+    shared_mib=96,
+    style=replace(
+        CHANGING_BLOCKS,
+        threads=(1, 1, 2, 4),
+        heap_mib=384,
+        maps_shared=True,
+        always=("--sweeps", "--change-ms=200"),
+        write_percents=(0, 0, 2, 100),
+        seconds=(4, 8),
+    ),
+    reaches=(BY_SHARDS, "pages fetched ahead", "heaps grown by mremap"),
+)
+ROUNDS["restarts-sweeps"] = replace(with_restarts(ROUNDS["sweeps"]), gap_s=1)
+ROUNDS["stopped-sweeps"] = replace(
+    ROUNDS["sweeps"], kinds=(*[schedule.SHARD] * 4, schedule.RACK, schedule.HAND_OVER, "stop-job")
+)
+# Pages are written and discarded while mirrors rebuild them, or the owner reads them for lenders.
+ROUNDS["refills"] = Round(
+    11,
+    block_nodes=(0,),
+    racks=4,
+    memory="32M",
+    disk="hdd",
+    settings=FORCED_SHARDS,
+    style=replace(
+        BLOCKS,
+        threads=(2, 8, 32),
+        heap_mib=192,
+        options=("--light", "--change-ms=500", "--sweeps"),
+        write_percents=(1, 5),
+        seconds=(8, 14),
+    ),
+    variants=DEFAULTS,
+    kinds=(*RACK_FAULTS, schedule.RACK, "kill", "empty-disk", schedule.HAND_OVER, schedule.SLOW),
+    spare_owners=True,
+    clears=True,
+    restart_wait="2m",
+    gap_s=1,
+    reaches=("pages refilled from disk", "racks lost while there were stripes"),
+)
+ROUNDS["restarts-refills"] = replace(
+    ROUNDS["refills"],
+    kinds=(*ROUNDS["refills"].kinds, *KILL_OR_STOP * 2),
+    reaches=("pages refilled from disk", "jobs finished under another daemon"),
+)
 STATIC = (
     "mixed reshaped pinned pool growing calls restarts shards shards-changes "
     "restarts-shards-changes"

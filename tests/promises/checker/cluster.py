@@ -191,6 +191,7 @@ def check_cluster(record, excuses, verdict):
         verdict.counts["requests that serving threads took"] += node.get("worker_tasks", 0)
         verdict.counts["pages from their own node"] += node["faults"]["local"]
         verdict.counts["pages from disk"] += node["owner"]["fetched_disk"]
+        verdict.counts["pages refilled from disk"] += node["owner"].get("refilled", 0)
         verdict.counts["shared pages from holders"] += node["directory"]["arrived"]
         verdict.counts["bytes of indexes that nodes served"] += node.get("index_read_bytes", 0)
         verdict.counts["pages rejected by their owner"] += node["owner"]["rejected"]

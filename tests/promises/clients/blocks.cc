@@ -21,6 +21,7 @@ constexpr uint32_t kBlocks = 6;
 constexpr uint32_t kBurst = 32;      // Accesses to one block.
 constexpr uint32_t kRunCells = 512;  // Read in order, they start a stream.
 constexpr uint32_t kChangers = 2;
+constexpr uint32_t kLongestSweep = 64 * kCellsInMib / kBurst;  // In bursts.
 constexpr int kPrivate = MAP_PRIVATE | MAP_ANONYMOUS;
 constexpr int kReadWrite = PROT_READ | PROT_WRITE;
 
@@ -37,6 +38,7 @@ struct Options {
   bool forks = false;
   bool light = false;
   bool scan = false;
+  bool sweeps = false;
   std::string map;
   std::string nap_until;
 };
@@ -182,14 +184,15 @@ class Job {
 
   // Where any thread writes, thread t has the cells t, t + threads, and so on. In every fourth
   // burst, the threads of the same millisecond go to the same pages.
-  void burst(const Block& block, uint32_t thread, bool may_write, Random& random) const {
+  void burst(const Block& block, uint32_t thread, bool may_write, uint64_t& row,
+             Random& random) const {
     const bool is_divided = block.kind != Kind::file && options_.write_percent > 0;
     const uint32_t columns = is_divided ? options_.threads : 1;
     const uint32_t rows = block.cells.size() / columns;
     const bool follows = random() % 4 == 0;
     for_each(0, kBurst, [&](uint32_t /*step*/) {
       const uint64_t draw = follows ? noise(now_us() / 1000, 1) : random();
-      const uint32_t at = draw % rows * columns + thread % columns;
+      const uint32_t at = (options_.sweeps ? row++ : draw) % rows * columns + thread % columns;
       const bool writes = may_write && random() % 100 < options_.write_percent;
       return writes ? write(block, at, random()) : read(block, at);
     });
@@ -200,15 +203,22 @@ class Job {
       // Half of the bursts go to the file, if there is one.
       const bool to_file = !options_.map.empty() && (heap_blocks_ == 0 || random() % 2 == 0);
       Block& block = to_file ? blocks_.back() : blocks_[random() % heap_blocks_];
-      if (!block.gate.enter()) {
-        usleep(50);
-        continue;
+      // A sweep goes on after each change of its block, which so meets a whole window of fetches.
+      uint64_t row = options_.sweeps ? random() >> 1 : 0;
+      const uint64_t bursts = options_.sweeps ? 1 + random() % kLongestSweep : 1;
+      for (uint64_t done = 0; done < bursts && !is_over_; ++done) {
+        try_burst(block, thread, row, random);
       }
-      const bool may_write = !to_file && options_.write_percent > 0 && writing_.enter();
-      burst(block, thread, may_write, random);
-      if (may_write) writing_.leave();
-      block.gate.leave();
     }
+  }
+
+  void try_burst(Block& block, uint32_t thread, uint64_t& row, Random& random) {
+    if (!block.gate.enter()) return void(usleep(50));
+    const bool may_write =
+        block.kind != Kind::file && options_.write_percent > 0 && writing_.enter();
+    burst(block, thread, may_write, row, random);
+    if (may_write) writing_.leave();
+    block.gate.leave();
   }
 
   void keep_changing(Random random) {
@@ -407,6 +417,7 @@ int main(int argc, char** argv) try {
   app.add_flag("--forks", options.forks, "Fork about once a second");
   app.add_flag("--light", options.light, "Change only a few words of a cell");
   app.add_flag("--scan", options.scan, "Read everything in order first");
+  app.add_flag("--sweeps", options.sweeps, "Each thread goes through long parts in order");
   app.add_option("--map", options.map, "Read this file through a mapping too");
   app.add_option("--nap-until", options.nap_until, "After its work, sleep until this file exists");
   CLI11_PARSE(app, argc, argv);
