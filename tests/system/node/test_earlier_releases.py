@@ -165,7 +165,8 @@ def test_each_kind_of_note_alone_has_an_older_copy_refused(site, release, name, 
     assert_refused(site, name)
 
 
-def test_a_pin_is_loaded_and_can_be_removed(site, program, work):
+@pytest.mark.parametrize("release", ["0.4.0", "0.5.0"])
+def test_a_pin_is_loaded_and_can_be_removed(site, program, work, release):
     """Nothing but the pin reads the index."""
 
     def is_pinned(each):  # Lenders do not host what stays on the pinning node.
@@ -177,7 +178,7 @@ def test_a_pin_is_loaded_and_can_be_removed(site, program, work):
 
     index = write_index(work / "index")
     subprocess.run([program, "seal", index], check=True)
-    unpack(site, "0.4.0")
+    unpack(site, release)
     for node in NODES:
         site.configure(node, lend_when_busy=True)
     site.start_all()
