@@ -118,7 +118,6 @@ struct Order {
     drop,
     copy_and_drop,
     take_dirty,
-    hole,  ///< It is absent, and the node installs nothing there until the order is settled.
     map_private,
     map_shared,
     map_writable
@@ -139,7 +138,6 @@ struct Order {
     State expected = State::posted;
     return state.compare_exchange_strong(expected, next);
   }
-  static bool copies(Task task) { return task == Task::copy_and_drop || task == Task::take_dirty; }
   bool is_giving_back() const { return task >= Task::map_private && state == State::claimed; }
 
   Range range;
@@ -154,8 +152,6 @@ struct Order {
   uint8_t is_sketched;
   /// What the node has read of its addresses since it was posted.
   std::atomic<uint8_t> events;
-  /// Set by the agent: it has left with a Stretch.
-  uint8_t was_in_stretch;
   /// Written last.
   std::atomic<State> state;
 };
@@ -252,22 +248,8 @@ struct Remapping {
   uintptr_t moving_to;
 };
 
-/// Clean victims and the holes between them, which the agent empties in place by one discard. The
-/// kernel does not say whose discard it reports, so the lane's reader tells that by this.
-struct Stretch {
-  enum class State : uint8_t {
-    none,
-    announced,
-    heard,      ///< An event with just this range has been dropped.
-    ambiguous,  ///< Another has lain within it. That may be the program's, or a part of ours.
-  };
-
-  Range range;
-  std::atomic<State> state;
-};
-
 /// The agent's thread and its helpers, which have this name.
-inline constexpr size_t kMostEvictingThreads = 4;
+inline constexpr size_t kMostEvictingThreads = 3;
 inline constexpr const char* kHelpersName = "pagelend-evict";
 
 /// The agent hashes a dirty page for Patches while that is in its cache. Each job has its own key,
@@ -358,12 +340,6 @@ struct Control {
   LayoutCall layout_call;
   Growth growth;
   Remapping remapping;
-  /// One for each lane.
-  std::array<Stretch, kMostLanes> stretches;
-  /// Set by the agent, for as long as holes would be held for nothing.
-  std::atomic<uint8_t> refuses_stretches;
-  /// Set by the node: a raw call has emptied or unmapped a part of the arena.
-  std::atomic<uint8_t> has_raw_changes;
   /// Set by the node: an image's page is not write-protected from the moment that it is mapped.
   std::atomic<uint8_t> has_only_read_only_images;
   /// Set by the agent: how often code from a file has been loaded. The thread that counts then

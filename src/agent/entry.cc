@@ -19,7 +19,6 @@
 #include "agent/attaching/tools.h"
 #include "agent/attaching/tracing.h"
 #include "agent/base/libraries.h"
-#include "agent/evicting/stretches.h"
 #include "agent/files/files.h"
 #include "agent/files/index_reads.h"
 #include "agent/files/named_indexes.h"
@@ -191,9 +190,6 @@ long on_syscall(long number, long a, long b, long c, long d, long e, long f) {
     case SYS_pkey_mprotect: return to(on_pkey_mprotect);
     case SYS_brk: return to(on_brk);
     case SYS_madvise: return to(on_madvise);
-    case SYS_vmsplice: return to(on_vmsplice);
-    case SYS_ioctl: before_ioctl(b); break;
-    case SYS_mbind: return WithoutStretches(pages_at(a, b)), system_call(number, a, b, c, d, e, f);
     case SYS_prctl: return to(on_prctl);
     case kSysMseal: return to(on_mseal);
     case SYS_mlock: return to(on_mlock);

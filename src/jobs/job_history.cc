@@ -10,28 +10,13 @@ constexpr Duration kSaveInterval = 250ms;
 /// Their places are part of the records' format, so add only at the end.
 template <class Paging, class RunAhead>
 auto counts_of(Paging& paging, RunAhead& run_ahead) {
-  return std::array{&paging.local,
-                    &paging.remote,
-                    &paging.disk,
-                    &paging.prefetched,
-                    &paging.first_reads,
-                    &paging.write_faults,
-                    &paging.lines,
-                    &paging.lines_awaited,
-                    &paging.patched_loads,
-                    &paging.evicted_clean,
-                    &paging.evicted_dirty,
-                    &paging.evicted_zero,
-                    &paging.evicted_in_stretches,
-                    &run_ahead.runs,
-                    &run_ahead.prefetched,
-                    &run_ahead.audits,
-                    &run_ahead.audits_right,
-                    &run_ahead.lines,
-                    &run_ahead.followed,
-                    &run_ahead.held_us,
-                    &run_ahead.runners,
-                    &run_ahead.runner_faults,
+  return std::array{&paging.local,           &paging.remote,        &paging.disk,
+                    &paging.prefetched,      &paging.first_reads,   &paging.write_faults,
+                    &paging.lines,           &paging.lines_awaited, &paging.patched_loads,
+                    &paging.evicted_clean,   &paging.evicted_dirty, &paging.evicted_zero,
+                    &run_ahead.runs,         &run_ahead.prefetched, &run_ahead.audits,
+                    &run_ahead.audits_right, &run_ahead.lines,      &run_ahead.followed,
+                    &run_ahead.held_us,      &run_ahead.runners,    &run_ahead.runner_faults,
                     &paging.by_shards};
 }
 

@@ -35,9 +35,6 @@
 // been read. A program that names an address itself gets it between batches. Nor does a page
 // outlast a raw discard, to be written before the node has heard of that.
 //
-// So the agent needs no turn to drop a job::Stretch there. All of it has claimed orders, also its
-// holes, and the lane's reader drops its event (Inbox::sift).
-//
 // A hook's mremap moves a stripe at a time, to where each page keeps its lane. If the program names
 // another target, the hook copies. What it adds is at first watched like the page before it.
 //

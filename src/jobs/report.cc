@@ -34,7 +34,6 @@ nlohmann::json report_of(const JobParts& job, const kept::History::Peaks& peaks)
       {"faults", {{"local", counters.local}, {"remote", counters.remote}, {"disk", counters.disk}}},
       {"prefetched", counters.prefetched},
       {"by_shards", counters.by_shards},
-      {"evicted_in_stretches", counters.evicted_in_stretches},
       {"first_reads", counters.first_reads},
       {"run_ahead",
        {{"runs", job.run_ahead.runs},

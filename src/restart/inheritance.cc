@@ -81,8 +81,7 @@ void Inheritance::receive() {
         "restart_wait, and upgrade when they have finished",
         message.format, kept::kFormat));
   }
-  // Only Inboxes::inherit writes there.
-  records_.emplace(files.at(0).get(), PROT_READ | PROT_WRITE);
+  records_.emplace(files.at(0).get());
   frames_.emplace(files.at(1).get());
   std::map<int, int> numbers;
   while (!files.empty()) {

@@ -9,14 +9,13 @@
 
 namespace pagelend::holder {
 
-/// A whole file.
+/// A whole file, for reading.
 class MappedMemory {
  public:
   /// Throws std::system_error.
-  explicit MappedMemory(int file, int protection = PROT_READ)
-      : size_(static_cast<size_t>(lseek(file, 0, SEEK_END))) {
+  explicit MappedMemory(int file) : size_(static_cast<size_t>(lseek(file, 0, SEEK_END))) {
     if (size_ == 0) return;
-    start_ = mmap(nullptr, size_, protection, MAP_SHARED | MAP_NORESERVE, file, 0);
+    start_ = mmap(nullptr, size_, PROT_READ, MAP_SHARED | MAP_NORESERVE, file, 0);
     must(start_ == MAP_FAILED ? -1 : 0, "cannot map what the last daemon has left");
     madvise(start_, size_, MADV_DONTDUMP);
   }

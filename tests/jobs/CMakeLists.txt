@@ -12,7 +12,7 @@ target_sources(job_scenarios PRIVATE file_scenarios.cc hidden_scenarios.cc large
                reference_scenarios.cc raw_races.cc unusual_scenarios.cc)
 target_sources(job_scenarios PRIVATE exit_scenarios.cc futex_scenarios.cc move_races.cc
                hook_scenarios.cc failure_scenarios.cc core_dumps.cc stack_scenarios.cc crew.cc
-               arena_scenarios.cc lane_scenarios.cc stretch_scenarios.cc remap_races.cc)
+               arena_scenarios.cc lane_scenarios.cc comb_scenarios.cc remap_races.cc)
 add_executable(job_guarded guarded.cc ${PROJECT_SOURCE_DIR}/src/agent/filter/filter_code.cc)
 target_include_directories(job_guarded PRIVATE ${PROJECT_SOURCE_DIR}/src)
 # The file's other function has a raw call, for which the node would distrust the whole job.

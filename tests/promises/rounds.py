@@ -1146,26 +1146,25 @@ ROUNDS |= {
         ("restarts-patches", KILL_OR_STOP),
     )
 }
-STRETCHED = (
+MOSTLY_READ = (
     "shards-changes restarts-shards-changes stopped-shards-changes watched-shards storm-shards "
     "storm-users reshaped pool lines"
 )
-# Most victims are clean, and so are dropped in place, while a few threads come to write them.
+# Most victims are clean, while a few threads come to write them.
 ROUNDS |= {
-    f"stretches-{name}": replace(
+    f"clean-{name}": replace(
         plan,
         settings=FORCED_SHARDS,
         style=replace(plan.style, write_percents=(1, 2, 5), seconds=(3, 8)),
-        reaches=(*plan.reaches, "pages dropped in stretches"),
     )
-    for name in STRETCHED.split()
+    for name in MOSTLY_READ.split()
     for plan in [ROUNDS[name]]
 }
 ROUNDS |= {
     f"heirs-{name}": replace(
         plan, kinds=(schedule.HEIRS,), reaches=(*plan.reaches, "daemons killed as they started")
     )
-    for name in ("stretches-storm-shards", "storm-written-lines", "restarts-patches")
+    for name in ("clean-storm-shards", "storm-written-lines", "restarts-patches")
     for plan in [replace(ROUNDS[name], settings=FORCED_SHARDS)]
 }
 # Streams fetch 8 MB ahead here, and blocks that are written in order are evicted as fills.

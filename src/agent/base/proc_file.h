@@ -84,15 +84,4 @@ void for_each_mapping(Visit visit) {
                 [&](std::string_view line) { return visit(OwnMapping(line)); });
 }
 
-/// By the kernel's count, which rings and most drivers keep. It does not say which pages they have.
-inline bool may_have_pins() {
-  bool has_pins = true;
-  for_each_line("/proc/thread-self/status", [&](std::string_view line) {
-    if (!line.starts_with("VmPin:")) return true;
-    has_pins = line.find_first_of("123456789") != std::string_view::npos;
-    return false;
-  });
-  return has_pins;
-}
-
 }  // namespace pagelend::agent

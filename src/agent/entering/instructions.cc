@@ -239,8 +239,7 @@ std::optional<Site> site_at(Code section, size_t at) {
   if (place != at) return std::nullopt;
   site.likely_number = registers.last_constants[0];
   if (registers.number == Registers::Load::constant) site.number = site.likely_number;
-  if (site.number == SYS_futex || site.number == SYS_ioctl)
-    is_cancellable |= allows_cancelling(section, sure, at);
+  if (site.number == SYS_futex) is_cancellable |= allows_cancelling(section, sure, at);
   if (registers.number == Registers::Load::nothing || is_cancellable ||
       site.movable_bytes > kMostMovedBytes)
     site.movable_bytes = 0;

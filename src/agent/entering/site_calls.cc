@@ -49,10 +49,10 @@ constexpr size_t kPoolBytes = kOsPageBytes + kStacks * kStackBytes;
 // clang-format off
 constexpr uint16_t kHooked[] = {
     SYS_mmap, SYS_munmap, SYS_mremap, SYS_mprotect, SYS_pkey_mprotect, SYS_brk, SYS_madvise,
-    SYS_mlock, SYS_mlock2, SYS_mlockall, SYS_munlockall, SYS_shmat, kSysMseal, SYS_mbind,
+    SYS_mlock, SYS_mlock2, SYS_mlockall, SYS_munlockall, SYS_shmat, kSysMseal,
     SYS_fork, SYS_clone, SYS_clone3, SYS_execve, SYS_execveat, SYS_exit,
     SYS_futex, SYS_set_tid_address, SYS_set_robust_list,
-    SYS_io_uring_setup, SYS_io_uring_register, SYS_pidfd_getfd, SYS_close_range, SYS_ioctl,
+    SYS_io_uring_setup, SYS_io_uring_register, SYS_pidfd_getfd, SYS_close_range,
     SYS_unshare, SYS_setns, SYS_chroot, SYS_pivot_root, SYS_landlock_restrict_self,
     SYS_prctl, SYS_seccomp, SYS_getrlimit, SYS_setrlimit, SYS_prlimit64,
     SYS_setuid, SYS_setreuid, SYS_setresuid, SYS_setgid, SYS_setregid, SYS_setresgid,
@@ -175,9 +175,6 @@ bool prepare(const Frame& frame) {
       return !pages_at(a, frame.arguments[1]).overlaps({own, own + sizeof frame});
     case SYS_brk:
       return !awaits_thread_id;
-    case SYS_ioctl:
-      before_ioctl(frame.arguments[1]);
-      return false;
     case SYS_set_tid_address:
       keep_record_of_thread(a);
       return false;

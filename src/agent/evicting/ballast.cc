@@ -32,8 +32,7 @@ Ballast::~Ballast() {
 bool Ballast::load(std::byte* half) const {
   iovec bytes[kInPipe];
   std::ranges::fill(bytes, iovec{half, 1});
-  return pass_filter(SYS_vmsplice, pipes_[0][1], reinterpret_cast<uintptr_t>(bytes), kInPipe,
-                     SPLICE_F_NONBLOCK) == kInPipe &&
+  return sys(SYS_vmsplice, pipes_[0][1], bytes, kInPipe, SPLICE_F_NONBLOCK) == kInPipe &&
          repeat(1, kInPipe) && repeat(2, kInPipe) && repeat(3, kInLastPipe);
 }
 

@@ -9,7 +9,6 @@
 #include "agent/evicting/held_pages.h"
 #include "agent/evicting/move_turn.h"
 #include "agent/evicting/protections.h"
-#include "agent/evicting/stretches.h"
 #include "agent/hooks/marks.h"
 #include "agent/hooks/raw_code.h"
 #include "agent/hooks/unwatched.h"
@@ -27,10 +26,6 @@ using Task = Order::Task;
 constexpr int kProtectionKeys = 16;
 /// The kernel's own references to a page soon pass, unlike those of a pipe or a direct read.
 constexpr int kMaxReleases = 8;
-/// A stretch costs about as much as a move for each of this many runs, or the check of this many
-/// halves that have been moved.
-constexpr int kRunsForStretch = 2;
-constexpr int kHalvesForStretch = 24;
 /// They take a minute or more.
 constexpr int kMaxWaitsForReaders = 600'000;
 
@@ -94,13 +89,12 @@ Range range_of(std::span<Victim> run) { return {run.front().address, run.back().
 
 /// Visits each longest run of neighbours that are all `wanted`.
 template <class Wanted, class Visit>
-void for_each_run(std::span<Victim> victims, Wanted wanted, Visit visit,
-                  bool (*are_neighbours)(const Victim&, const Victim&) = Staging::are_neighbours) {
+void for_each_run(std::span<Victim> victims, Wanted wanted, Visit visit) {
   for (size_t first = 0, end = 0; first < victims.size(); first = end) {
     end = first + 1;
     if (!wanted(victims[first])) continue;
     while (end < victims.size() && wanted(victims[end]) &&
-           are_neighbours(victims[end - 1], victims[end])) {
+           Staging::are_neighbours(victims[end - 1], victims[end])) {
       ++end;
     }
     visit(victims.subspan(first, end - first));
@@ -114,24 +108,6 @@ bool any_is(std::span<Victim> victims, Fate fate) {
 bool is_dirty(const Victim& victim) { return victim.order->task == Task::take_dirty; }
 
 bool is_staged(const Victim& victim) { return victim.fate == Fate::staged; }
-
-bool is_untried(const Victim& victim) { return victim.fate == Fate::untried; }
-
-bool are_in_one_stripe(const Victim& earlier, const Victim& later) {
-  return later.address == earlier.range().end && !starts_stripe(later.address);
-}
-
-bool needs_no_copy(const Victim& victim) {
-  return is_untried(victim) && victim.order->task == Task::drop;
-}
-
-bool is_worth_a_stretch(std::span<Victim> neighbours) {
-  int runs = 0;
-  for_each_run(neighbours, needs_no_copy, [&](auto /*run*/) { ++runs; });
-  return process->control->stripes.load().cover(neighbours.front().address) &&
-         (runs >= kRunsForStretch ||
-          std::ranges::count_if(neighbours, needs_no_copy) >= kHalvesForStretch);
-}
 
 bool has_left(const Victim& half) { return half.fate == Fate::gone || half.fate == Fate::missing; }
 
@@ -194,16 +170,13 @@ void Eviction::carry_out(std::span<Order> orders) {
   }
   Victims victims(room, count);
   const bool is_guarded = guard_soft_dirty_bits(victims);
-  set_stretches_aside(victims);
   take(victims);
-  drop_stretches(victims);
   if (any_is(victims, Fate::unmatched)) take_unmatched(victims);
   if (is_guarded) unprotect_what_stays(victims);
   while (!victims.empty()) {
     Order& order = *victims.front().order;
     const Victims halves = victims.first(order.range.bytes() / kOsPageBytes);
-    const bool may_be_in_child = order.was_in_stretch != 0 && (order.events & Order::kForked) != 0;
-    if (may_be_in_child || !std::ranges::all_of(halves, has_left)) order.has_rest = 1;
+    order.has_rest = std::ranges::all_of(halves, has_left) ? 0 : 1;
     order.state = damaged_ ? State::damaged : outcome_of(order, halves);
     victims = victims.subspan(halves.size());
   }
@@ -249,57 +222,8 @@ void Eviction::unprotect_what_stays(Victims victims) const {
   });
 }
 
-void Eviction::set_stretches_aside(Victims victims) const {
-  std::atomic<uint8_t>& refuses = process->control->refuses_stretches;
-  const auto may_drop = [&] {
-    refuses = may_drop_stretches() && staging_.trusts_clean_pages() ? 0 : 1;
-    return refuses == 0;
-  };
-  std::optional<bool> is_allowed;
-  const auto set_aside = [&](Victims run) {
-    if (!is_worth_a_stretch(run)) return;
-    if (!is_allowed) is_allowed = may_drop();
-    for (Victim& victim : run) {
-      if (*is_allowed && needs_no_copy(victim)) victim.fate = Fate::later;
-    }
-  };
-  for_each_run(victims, is_untried, set_aside, are_in_one_stripe);
-  if (!is_allowed && refuses != 0) may_drop();
-  for (Victim& victim : victims) {
-    if (victim.is_hole()) victim.fate = Fate::missing;
-  }
-}
-
-// What has been moved away is a hole by now. A thread takes a lane at a time.
-void Eviction::drop_stretches(Victims victims) {
-  const job::Stripes stripes = process->control->stripes;
-  const auto may_go = [](const Victim& half) { return half.fate == Fate::later || has_left(half); };
-  const auto drop = [&](Victims run) {
-    if (!any_is(run, Fate::later)) return;
-    const Dropped dropped = any_has_events(run) ? Dropped::nothing : drop_stretch(range_of(run));
-    if (dropped == Dropped::ambiguously) damaged_ = true;
-    for (Victim& victim : run) {
-      if (victim.fate != Fate::later) continue;
-      victim.fate = dropped == Dropped::nothing ? Fate::untried : Fate::gone;
-      if (dropped != Dropped::nothing) victim.order->was_in_stretch = 1;
-      if (dropped == Dropped::some) victim.order->has_rest = 1;
-    }
-  };
-  if (!any_is(victims, Fate::later)) return;
-  share_work(stripes.lanes, [&](size_t lane) {
-    const auto is_wanted = [&](const Victim& half) {
-      return stripes.lane_of(half.address) == lane && may_go(half);
-    };
-    for_each_run(victims, is_wanted, drop, are_in_one_stripe);
-  });
-  // Unlike a move, a discard is not refused after a fork, whose child may so have the pages.
-  while (has_unread_event(userfaultfd_) || !MoveTurn(link_, MoveTurn::Lanes::may_be_read).is_held())
-    wait_for_node(link_);
-  take(victims);
-}
-
 void Eviction::take(Victims victims) {
-  if (!any_is(victims, Fate::untried)) return;
+  const auto is_untried = [](const Victim& victim) { return victim.fate == Fate::untried; };
   staging_.begin(victims);
   Shares(victims).visit_at_once([&](Victims part) {
     for_each_run(part, is_untried, [this](Victims run) { stage(run, Staging::Place::own); });
@@ -331,7 +255,7 @@ void Eviction::take(Victims victims) {
   }
   // No event keeps mremap from putting a page back, so a fork from just before may be unheard of.
   if (moves_lose_watch() && any_is(victims, Fate::put_back)) await_events();
-  if (staging_.has_taken_a_stranger()) damaged_ = true;
+  damaged_ |= staging_.has_taken_a_stranger();
   staging_.clear();
 }
 
@@ -379,7 +303,7 @@ void Eviction::put_back_at_once(Victims run) {
         std::ranges::any_of(run, has_changed) ? -ENOENT : staging_.put_back_at_once(run);
     if (result == -EAGAIN) continue;
     if (result == -ENOENT) return;
-    if (failed(result)) damaged_ = true;
+    damaged_ |= failed(result);
     for (Victim& victim : run) victim.fate = Fate::put_back;
     return;
   }
@@ -393,7 +317,7 @@ void Eviction::put_back(Victim& victim) {
     staging_.turn_readers_away();
     result = try_to_put_back(victim);
   }
-  if (failed(result)) damaged_ = true;
+  damaged_ |= failed(result);
 }
 
 // The node holds every fault on the page meanwhile, and marks the order as it reads events. After
@@ -490,18 +414,17 @@ void Eviction::restore_protection(Victims victims, int protection) {
       return !has_failed;
     };
     // One run may need the mappings that a later one gives back.
-    const bool is_restored = restore();
-    if (!is_restored && !restore()) damaged_ = true;
+    if (!restore()) damaged_ |= !restore();
     for (const Victim& victim : victims) {
       const bool has_returned = was_changed(victim) && victim.fate == Fate::put_back;
-      if (has_returned && victim.order->events == 0 && has_been_written(victim)) damaged_ = true;
+      damaged_ |= has_returned && victim.order->events == 0 && has_been_written(victim);
     }
     break;
   }
   await_events();
   for (const Victim& victim : victims) {
     constexpr uint8_t kHarmful = Order::kUnmapped | Order::kMoved | Order::kForked;
-    if (was_changed(victim) && (victim.order->events & kHarmful) != 0) damaged_ = true;
+    damaged_ |= was_changed(victim) && (victim.order->events & kHarmful) != 0;
   }
 }
 

@@ -8,8 +8,7 @@ namespace pagelend::agent {
 /// Takes pages out of this process. The agent's thread only, holding Process::layout.
 ///
 /// A page is moved away in one step, which causes no event and can lose no write. One that the
-/// kernel turns out to be using is moved back. Stretches are dropped in place. Nothing here waits
-/// for a page to be fetched.
+/// kernel turns out to be using is moved back. Nothing here waits for a page to be fetched.
 class Eviction {
  public:
   /// The link is the agent's own, and `guard` is for Staging.
@@ -26,9 +25,6 @@ class Eviction {
   /// True if it has write-protected the dirty ones.
   bool guard_soft_dirty_bits(Victims victims) const;
   void unprotect_what_stays(Victims victims) const;
-  void set_stretches_aside(Victims victims) const;
-  void drop_stretches(Victims victims);
-  /// Those that are `untried`.
   void take(Victims victims);
   /// As Staging::take.
   long stage(Victims run, Staging::Place place = Staging::Place::any);
@@ -49,7 +45,7 @@ class Eviction {
   /// The node has not ended its turn, so the rest of this batch stays.
   std::atomic<bool> node_is_stopped_ = false;
   /// The process is no longer as its program left it, so the job must be ended.
-  std::atomic<bool> damaged_ = false;
+  bool damaged_ = false;
 };
 
 }  // namespace pagelend::agent

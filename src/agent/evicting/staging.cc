@@ -123,8 +123,7 @@ Range first_stretch(std::span<Victim*> halves) {
 bool free_and_copy(std::span<Victim*> dirty, const int (&pipe)[2]) {
   while (!dirty.empty()) {
     const iovec from{dirty.front()->staged, first_stretch(dirty).bytes()};
-    const long held = pass_filter(SYS_vmsplice, pipe[1], reinterpret_cast<uintptr_t>(&from), 1,
-                                  SPLICE_F_NONBLOCK);
+    const long held = sys(SYS_vmsplice, pipe[1], &from, 1, SPLICE_F_NONBLOCK);
     if (held <= 0) return false;
     advise(pages_at(address_of(dirty.front()->staged), held), MADV_FREE);
     iovec to[kMostInPart];

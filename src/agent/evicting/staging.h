@@ -15,7 +15,6 @@ namespace pagelend::agent {
 struct Victim {
   enum class Fate : uint8_t {
     untried,
-    later,      ///< It waits for its stretch.
     busy,       ///< The kernel had an event for the node. A later order may succeed.
     stays,      ///< It is pinned, locked or without access.
     unmatched,  ///< Its protection is not that of the staging area.
@@ -26,7 +25,6 @@ struct Victim {
   };
 
   Range range() const { return {address, address + kOsPageBytes}; }
-  bool is_hole() const { return order->task == job::Order::Task::hole; }
   /// Where the node expects its bytes. Asking voids its page's sketch.
   std::byte* copy() const;
 
@@ -48,8 +46,7 @@ struct Victim {
 class Shares {
  public:
   explicit Shares(std::span<Victim> victims)
-      : victims_(victims),
-        size_(std::clamp<size_t>(victims.size() / kLeast, 1, std::min(crew_size(), kMost))) {}
+      : victims_(victims), size_(std::clamp<size_t>(victims.size() / kLeast, 1, crew_size())) {}
 
   size_t size() const { return size_; }
   std::span<Victim> operator[](size_t share) const {
@@ -63,8 +60,6 @@ class Shares {
  private:
   /// Fewer are not worth waking a thread.
   static constexpr size_t kLeast = 64;
-  /// More only queue for the kernel's locks: see journal/decisions/sweeps.md.
-  static constexpr size_t kMost = 3;
 
   size_t start_of(size_t share) const {
     const size_t start = victims_.size() * share / size_;
@@ -119,7 +114,6 @@ class Staging {
   /// Drops whatever is left.
   void clear();
   bool has_taken_a_stranger() const { return remapping_ && remapping_->has_taken_a_stranger(); }
-  bool trusts_clean_pages() const { return !kernel_users_.has_merged_pages(); }
   const PageMap& page_map() const { return page_map_; }
 
   /// The kernel moves pages only between mappings of the same protection and key. A `key` of -1

@@ -207,16 +207,6 @@ void ignore_lazy_frees_in_arena(Code& code) {
   });
 }
 
-// No filter can see which pages it names. Callers write instead where the call is missing.
-void refuse_splicing_of_pages(Code& code) {
-  code.load_number();
-  code.when_equal(SYS_vmsplice, [&] {
-    code.load(low_of(5));
-    code.answer_if(kPassword, kAllow);
-    code.answer(refuse(ENOSYS));
-  });
-}
-
 // musl measures the main stack by trying to make one page after another into two, for as long as
 // that gives ENOMEM. It gets the kernel's answer where stacks are, and one that stops it elsewhere.
 void spare_probe_of_stack(Code& code) {
@@ -327,7 +317,6 @@ bool install(Filter filter) {
     case Filter::arena:
       refuse_mapping_in_arena(code);
       ignore_lazy_frees_in_arena(code);
-      refuse_splicing_of_pages(code);
       break;
     case Filter::no_runners:
       break;

@@ -26,8 +26,7 @@ enum class Filter : uint8_t {
   /// gives ENOMEM.
   moves,
   /// A call that would map memory in job::kArena, or move any into it or out of it, fails as if the
-  /// addresses were taken or memory were short. MADV_FREE does nothing there. vmsplice gives ENOSYS
-  /// everywhere, since a pipe must not hold a page of a stretch.
+  /// addresses were taken or memory were short. MADV_FREE does nothing there.
   arena,
 };
 inline constexpr size_t kKindsOfFilter = static_cast<size_t>(Filter::arena) + 1;

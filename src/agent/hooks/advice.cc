@@ -4,7 +4,6 @@
 #include "agent/attaching/identity.h"
 #include "agent/evicting/crew.h"
 #include "agent/evicting/move_turn.h"
-#include "agent/evicting/stretches.h"
 #include "agent/files/anchors.h"
 #include "agent/files/files.h"
 #include "agent/files/raw_reads.h"
@@ -107,7 +106,6 @@ long on_madvise(uintptr_t address, size_t bytes, int advice) {
   switch (advice) {
     case MADV_DONTDUMP:
     case MADV_DODUMP: {
-      const WithoutStretches whole(range);
       const SignalsBlocked signals;
       return past_barrier(pass_on);
     }
@@ -131,22 +129,9 @@ long on_madvise(uintptr_t address, size_t bytes, int advice) {
       return advise_and_tell(Session(), range, advice, Kind::will_need);
     case MADV_PAGEOUT:
       return advise_and_tell(Session(), range, advice, Kind::page_out);
-    default: {
-      const WithoutStretches whole(range);
+    default:
       return pass_on();
-    }
   }
-}
-
-long on_vmsplice(int pipe, uintptr_t pieces, size_t count, unsigned flags) {
-  forgo_stretches();
-  return pass_filter(SYS_vmsplice, pipe, pieces, count, flags);
-}
-
-// Terminals, sockets, file systems and disks keep no page beyond a call. Any other driver might.
-void before_ioctl(unsigned long request) {
-  constexpr std::string_view kHarmless = "TfX\x12\x89\x94";
-  if (kHarmless.find(static_cast<char>(request >> 8U)) == std::string_view::npos) forgo_stretches();
 }
 
 // Stubs make system calls too.
@@ -165,8 +150,6 @@ long on_prctl(int option, long a, long b, long c, long d) {
   if (option == PR_GET_DUMPABLE) return on_get_dumpable();
   if (option == PR_SET_CHILD_SUBREAPER && a != 0) before_inheriting_orphans();
   if (option == PR_SET_SECCOMP) before_own_filter();
-  // A name for a part of a mapping splits it.
-  const WithoutStretches whole(option == PR_SET_VMA ? pages_at(b, c) : Range{});
   return sys(SYS_prctl, option, option == kSetMemoryMerge ? 0 : a, b, c, d);
 }
 

@@ -35,8 +35,6 @@ long on_brk(uintptr_t wanted);
 /// Empties a range, as madvise does with MADV_DONTNEED or MADV_FREE.
 long discard(const Session& session, Range range, int advice);
 long on_madvise(uintptr_t address, size_t bytes, int advice);
-long on_vmsplice(int pipe, uintptr_t pieces, size_t count, unsigned flags);
-void before_ioctl(unsigned long request);
 /// Call it before the program confines itself by seccomp.
 void before_own_filter();
 long on_prctl(int option, long a, long b, long c, long d);

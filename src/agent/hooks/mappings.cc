@@ -120,7 +120,7 @@ bool is_for_a_thread(size_t bytes, int protection, int flags) {
 }
 
 // A stand-in may lie for a moment at the address that is asked for. In the arena, a raw call may
-// just have unmapped victims there, and the agent would drop whatever has taken their place.
+// just have unmapped victims there, and mremap would stage whatever has taken their place.
 template <class Map>
 long map_at_free_address(uintptr_t address, size_t bytes, Map map) {
   if (address == 0) return map();

@@ -65,11 +65,16 @@ Piece first_piece(Range range) {
   return mapped == range.end ? piece : Piece{};
 }
 
-// A device or a ring would go on using the old pages.
+// A device or a ring would go on using the old pages. The kernel does not say which it has.
 bool has_pinned_memory() {
   bool has_pins = false;
+  const auto visit = [&](std::string_view line) {
+    has_pins =
+        line.starts_with("VmPin:") && line.find_first_of("123456789") != std::string_view::npos;
+    return !has_pins;
+  };
   const Session session;
-  run_apart(session, [&] { has_pins = may_have_pins(); });
+  run_apart(session, [&] { for_each_line("/proc/thread-self/status", visit); });
   return has_pins;
 }
 

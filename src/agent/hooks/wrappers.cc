@@ -8,7 +8,6 @@
 #include "agent/attaching/link.h"
 #include "agent/attaching/namespaces.h"
 #include "agent/attaching/passage.h"
-#include "agent/evicting/stretches.h"
 #include "agent/files/index_reads.h"
 #include "agent/files/offer.h"
 #include "agent/files/opened_files.h"
@@ -78,24 +77,6 @@ using namespace pagelend::agent;  // NOLINT(google-build-using-namespace)
 
 WRAPPER(pidfd_getfd, (int pidfd, int fd, unsigned flags)) {
   return static_cast<int>(libc_syscall(SYS_pidfd_getfd, pidfd, fd, flags));
-}
-
-WRAPPER(ioctl, (int fd, long request, long argument)) {
-  before_ioctl(request);
-  return NEXT(ioctl, fd, request, argument);
-}
-
-// Only libc's own can be cancelled, but the arena's filter refuses that one.
-__attribute__((visibility("default"))) long wrap_vmsplice(int, long, long,
-                                                          unsigned) __asm__("vmsplice");
-long wrap_vmsplice(int pipe, long pieces, long count, unsigned flags) {
-  static constinit Found<Function> next("vmsplice");
-  forgo_stretches();
-  const int error = errno;
-  const long result = call(next.get(), pipe, pieces, count, flags);
-  if (result != -1 || errno != ENOSYS) return result;
-  errno = error;
-  return libc_syscall(SYS_vmsplice, pipe, pieces, count, flags);
 }
 
 WRAPPER(_Fork, ()) {

@@ -13,7 +13,7 @@ template <class T>
 class Found;
 
 /// What a daemon that has gone has left: its records, its frames and the descriptors that they
-/// name. A daemon that dies while it takes over leaves it to the next, changed only by Inboxes.
+/// name. Nothing changes it, so a daemon that dies while it takes over leaves it to the next.
 class Estate {
  public:
   /// The memory outlives it. `descriptors` gives this process's for each of the earlier daemon's,

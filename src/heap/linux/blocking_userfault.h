@@ -116,10 +116,7 @@ class BlockingUserfault {
   UserfaultGate::Who who_ = UserfaultGate::Who::loop;
 };
 
-/// A message that has been dealt with has no kind.
-inline bool is_event(const uffd_msg& message) {
-  return message.event != 0 && message.event != UFFD_EVENT_PAGEFAULT;
-}
+inline bool is_event(const uffd_msg& message) { return message.event != UFFD_EVENT_PAGEFAULT; }
 bool is_userfaultfd(int fd);
 
 }  // namespace pagelend::pager

@@ -1,6 +1,5 @@
 #include "heap/linux/inbox.h"
 
-#include <sched.h>
 #include <sys/eventfd.h>
 
 #include "core/base/check.h"
@@ -42,39 +41,9 @@ std::span<uffd_msg> Inbox::room() const {
   return {reinterpret_cast<uffd_msg*>(record_->messages.data()), kept::Messages::kMessages};
 }
 
-// A mapping that is split meanwhile makes the kernel report the agent's discard in parts. Those
-// pass for the program's, but nothing is applied before the agent has seen this and ended the job.
-void Inbox::sift(uffd_msg& message) const {
-  using State = job::Stretch::State;
-  if (!control_ || message.event != UFFD_EVENT_REMOVE) return;
-  const Range range = decode(message).range;
-  State seen = stretch().state;
-  const Range own = stretch().range;
-  if (seen == State::none || range.within(own) != range) return;
-  const bool is_own = seen == State::announced && range == own;
-  if (is_own) message.event = 0;
-  kept::in_order();
-  stretch().state.compare_exchange_strong(seen, is_own ? State::heard : State::ambiguous);
-}
-
-// A hook has the lanes still from before its call until its event has been read.
-std::span<uffd_msg> Inbox::read_into(std::span<uffd_msg> part) const {
-  const auto is_hooked = [this] {
-    return !control_ || control_->lanes_turn >= job::Control::kWantsLanesStill;
-  };
-  const bool was_hooked = is_hooked();
-  const std::span<uffd_msg> messages = own_.read(part);
-  for (uffd_msg& message : messages) {
-    sift(message);
-    if (is_event(message) && message.event != UFFD_EVENT_FORK && !was_hooked && !is_hooked())
-      control_->has_raw_changes = 1;
-  }
-  return messages;
-}
-
 bool Inbox::fill(bool singly) {
   if (!own_.gate().begin_read(Who::loop)) return false;
-  untaken_ = singly ? 0 : read_into(room()).size();
+  untaken_ = singly ? 0 : own_.read(room()).size();
   while (singly && untaken_ < room().size() && !own_.read(room().subspan(untaken_, 1)).empty())
     singly = !is_event(room()[untaken_++]);
   own_.gate().end_read(std::ranges::any_of(room().first(untaken_), is_event));
@@ -126,6 +95,11 @@ void Inbox::drop_child() {
   const Userfault closed_apart{Fd(unpark())};
 }
 
+void Inbox::lend(std::shared_ptr<job::Control> control) {
+  control_ = std::move(control);
+  own_.gate().set_lent(true);
+}
+
 void Inbox::let_agent_go_on() const {
   if (control_) control_->lanes_turn &= ~bit_;
 }
@@ -138,38 +112,18 @@ Lane::Read Inbox::read(std::span<Fault> faults) {
   const bool is_wanted = control_->lanes_turn.fetch_or(bit_) >= job::Control::kWantsLanesStill;
   const std::span<uffd_msg> messages =
       is_wanted ? std::span<uffd_msg>()
-                : read_into(room().first(std::min(faults.size(), room().size())));
+                : own_.read(room().first(std::min(faults.size(), room().size())));
   const bool has_event = std::ranges::any_of(messages, is_event);
-  size_t count = 0;
-  for (const uffd_msg& message : messages) {
-    if (message.event == UFFD_EVENT_PAGEFAULT) faults[count++] = decode(message).fault;
+  if (has_event) {
+    untaken_ = messages.size();
+  } else {
+    let_agent_go_on();
+    std::ranges::transform(messages, faults.begin(), [](auto& each) { return decode(each).fault; });
   }
-  has_event ? void(untaken_ = messages.size()) : let_agent_go_on();
   gate.end_read(has_event);
-  if (!has_event && !is_wanted) return {Found::faults, faults.first(count)};
+  if (!has_event && !is_wanted) return {Found::faults, faults.first(messages.size())};
   eventfd_write(bell_->get(), 1);
   return {Found::event};
-}
-
-// The kernel refuses it from the start of the agent's discard until that has been read and the
-// agent has run again. Waiting is far cheaper than another fetch. Faults that are read meanwhile
-// come again.
-ProcessMemory::Filled Inbox::install(Range range, Bytes bytes, bool is_writable) {
-  constexpr int kMostTries = 200;
-  for (int tries = 1;; ++tries) {
-    ProcessMemory::Filled filled = shards_.fill(range, bytes.data(), is_writable, false);
-    if (filled.status != ProcessMemory::Status::busy || filled.progress || tries == kMostTries ||
-        !own_.gate().is_open_to(Who::shard) || stretch().state == job::Stretch::State::none) {
-      return filled;
-    }
-    std::array<Fault, 8> faults;
-    const Read got = stretch().state == job::Stretch::State::announced ? read(faults) : Read{};
-    for (const Fault& fault : got.faults) {
-      const uintptr_t half = round_down(fault.address, kOsPageBytes);
-      wake({half, half + kOsPageBytes});
-    }
-    sched_yield();
-  }
 }
 
 }  // namespace pagelend::pager

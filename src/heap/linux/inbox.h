@@ -44,22 +44,19 @@ class Inbox final : public Lane {
   /// The same for a child that will never run.
   void drop_child();
 
-  /// Gives a lane the agent's memory, before it is lent or meets a job::Stretch.
-  void attach(std::shared_ptr<job::Control> control) { control_ = std::move(control); }
-  /// Takes the kind off a message that is the agent's own discard. The next daemon does it again
-  /// for one that it inherits.
-  void sift(uffd_msg& message) const;
+  /// The agent's memory must be given before the first time.
+  void lend(std::shared_ptr<job::Control> control);
 
   Read read(std::span<Fault> room) override;
-  ProcessMemory::Filled install(Range range, Bytes bytes, bool is_writable) override;
+  ProcessMemory::Filled install(Range range, Bytes bytes, bool is_writable) override {
+    return shards_.fill(range, bytes.data(), is_writable, false);
+  }
   ProcessMemory::Filled map_image(Range range) override { return shards_.map_image(range); }
   void wake(Range range) override { own_.wake(range); }
   int fd() const override { return own_.fd(); }
 
  private:
   std::span<uffd_msg> room() const;
-  std::span<uffd_msg> read_into(std::span<uffd_msg> part) const;
-  job::Stretch& stretch() const { return control_->stretches.at(std::countr_zero(bit_)); }
   void let_agent_go_on() const;
 
   /// It sees to the last close.

@@ -25,17 +25,13 @@ bool is_same(const KernelMessage& event, const kept::Event* record) {
          std::tie(event.kind, event.range, event.to, event.child);
 }
 
-// The agent's own discard is wiped in the earlier daemon's record, as that one would have done. The
-// agent is about to end its announcement, and a further daemon may yet start from the same record.
-std::vector<KernelMessage> unheard_in(const kept::Messages& earlier, const kept::Event* last,
-                                      const Inbox& inbox) {
-  auto* const bytes = const_cast<std::byte*>(earlier.messages.data());  // NOLINT(*-const-cast)
-  const std::span room(reinterpret_cast<uffd_msg*>(bytes), kept::Messages::kMessages);
+std::vector<KernelMessage> unheard_in(const kept::Messages& earlier, const kept::Event* last) {
+  const std::span room(reinterpret_cast<const uffd_msg*>(earlier.messages.data()),
+                       kept::Messages::kMessages);
   std::vector<KernelMessage> events;
-  for (size_t place = 1; uffd_msg & message : room) {
+  for (size_t place = 1; const uffd_msg& message : room) {
     const bool may_be_made = place++ == earlier.hearing;
-    inbox.sift(message);
-    if (!is_event(message)) continue;
+    if (message.event == 0 || !is_event(message)) continue;
     if (!may_be_made || !is_same(decode(message), last)) events.push_back(decode(message));
   }
   return events;
@@ -63,7 +59,6 @@ void Inboxes::add_lanes() {
   for (size_t lane = 0; lane < userfault_.blocking().lanes().size(); ++lane)
     all_.push_back(std::make_shared<Inbox>(userfault_, lane, bell_));
   set_owner(owner_);
-  attach(control_);
   poll_those_to_read();
 }
 
@@ -73,7 +68,7 @@ std::vector<KernelMessage> Inboxes::inherit(const kept::Estate::Node& process,
   std::vector<KernelMessage> events;
   const auto records = process.all<kept::Messages>();
   for (size_t place = 0; place < std::min(records.size(), all_.size()); ++place) {
-    for (const KernelMessage& event : unheard_in(*records[place], last, *all_[place])) {
+    for (const KernelMessage& event : unheard_in(*records[place], last)) {
       if (event.kind != Kind::fork || !has_lanes()) {
         events.push_back(event);
       } else if (place == 0 || is_mid_fork()) {
@@ -127,10 +122,8 @@ void Inboxes::gather_from_all() {
 
 void Inboxes::take(Inbox& inbox) {
   if (inbox.userfault().gate().has_unheard()) unheard_.push_back(&inbox);
-  for (uffd_msg& message : inbox.take()) {
-    if (message.event != 0)
-      message.event == UFFD_EVENT_FORK ? take_fork(inbox, message) : give(inbox, message);
-  }
+  for (uffd_msg& message : inbox.take())
+    message.event == UFFD_EVENT_FORK ? take_fork(inbox, message) : give(inbox, message);
 }
 
 // Until there are stripes a lane watches only its anchor, and a child needs no copy of it.
@@ -218,23 +211,16 @@ void Inboxes::hearing(const KernelMessage* event) {
   poll_those_to_read();
 }
 
-// A shard may still be at a lane, which so keeps the memory.
-void Inboxes::attach(std::shared_ptr<job::Control> control) {
-  control_ = std::move(control);
-  if (!control_) return take_back();
-  for (const auto& inbox : all_ | std::views::drop(1)) inbox->attach(control_);
-}
-
-bool Inboxes::lend() {
+bool Inboxes::lend(const std::shared_ptr<job::Control>& control) {
   const auto is_open = [](const auto& inbox) {
     return inbox->userfault().gate().is_open_to(UserfaultGate::Who::loop);
   };
   if (are_lent_) return true;
-  if (!has_lanes() || !control_ || control_->lanes_turn >= job::Control::kWantsLanesStill ||
+  if (!has_lanes() || !control || control->lanes_turn >= job::Control::kWantsLanesStill ||
       !std::ranges::all_of(all_, is_open)) {
     return false;
   }
-  for (const auto& inbox : all_ | std::views::drop(1)) inbox->userfault().gate().set_lent(true);
+  for (const auto& inbox : all_ | std::views::drop(1)) inbox->lend(control);
   are_lent_ = true;
   poll_those_to_read();
   return true;

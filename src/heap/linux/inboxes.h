@@ -37,9 +37,7 @@ class Inboxes {
   void hearing(const KernelMessage* event);
   bool is_mid_fork() const { return all_[0]->parked() != nullptr; }
   std::vector<std::shared_ptr<Lane>> lanes() const { return {all_.begin() + 1, all_.end()}; }
-  /// Null while the process has no agent. No lane is lent then.
-  void attach(std::shared_ptr<job::Control> control);
-  bool lend();
+  bool lend(const std::shared_ptr<job::Control>& control);
   void take_back();
   bool are_lent() const { return are_lent_; }
 
@@ -70,7 +68,6 @@ class Inboxes {
   uint32_t polled_ = 0;
   /// Those whose gates have refused the last read.
   uint32_t put_off_ = 0;
-  std::shared_ptr<job::Control> control_;
   bool are_lent_ = false;
 
   std::vector<KernelMessage> messages_;

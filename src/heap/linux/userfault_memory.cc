@@ -7,13 +7,14 @@
 namespace pagelend::pager {
 
 void UserfaultMemory::attach(const ProcessHandle& process, std::shared_ptr<job::Control> control) {
-  inboxes_.attach(std::move(control));
+  control_ = std::move(control);
   process_ = process;
   maps_ = std::make_shared<Fd>();
 }
 
 void UserfaultMemory::detach() {
-  inboxes_.attach(nullptr);
+  take_lanes_back();
+  control_.reset();
   process_ = {};
   maps_.reset();
 }

@@ -63,7 +63,7 @@ class UserfaultMemory final : public ProcessMemory {
 
   job::Stripes stripes() const override { return userfault_.blocking().stripes(); }
   std::vector<std::shared_ptr<Lane>> lanes() override { return inboxes_.lanes(); }
-  bool lend_lanes() override { return !is_stalled() && inboxes_.lend(); }
+  bool lend_lanes() override { return !is_stalled() && inboxes_.lend(control_); }
   void take_lanes_back() override { inboxes_.take_back(); }
   bool are_lanes_lent() const override { return inboxes_.are_lent(); }
 
@@ -73,6 +73,7 @@ class UserfaultMemory final : public ProcessMemory {
   Userfault& userfault_;
   Installer installer_;
   Inboxes inboxes_;
+  std::shared_ptr<job::Control> control_;
   ProcessHandle process_;
   /// The process's "maps", from its first use. It is null once that has given no answer.
   std::shared_ptr<Fd> maps_;

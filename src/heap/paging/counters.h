@@ -60,8 +60,6 @@ struct PagingCounters {
   uint64_t evicted_dirty = 0;
   /// Dirty pages that held only zeros, and were not written.
   uint64_t evicted_zero = 0;
-  /// Clean pages that were dropped in place, as in job::Stretch.
-  uint64_t evicted_in_stretches = 0;
 
   /// Of faults that waited for a lender or the disk.
   WaitHistogram waits;

@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "heap/images/image.h"
-#include "heap/shards/offers.h"
 
 namespace pagelend::pager {
 namespace {
@@ -12,8 +11,6 @@ using Task = job::Order::Task;
 
 constexpr size_t kSecondBuffersPart = 512;
 constexpr size_t kMaxSearchedChunks = 1024;
-/// Each hole of a stretch takes an order, and holds up whoever misses it meanwhile.
-constexpr size_t kLongestGap = 16;
 /// Fewer than this are no sign that the rest cannot leave.
 constexpr size_t kFewRefusals = 120;
 /// The few pages that can still leave, such as a stack's, must not hide that the rest cannot.
@@ -86,9 +83,7 @@ void Evictor::post() {
   const size_t room =
       std::min(std::min(tuning.agent_buffer, most) * kPageBytes, job::Control::kBatchBytes);
   size_t copied_bytes = 0;
-  const bool has_stretches = crosses_holes();
-  space_.residency().loses_stretches = has_stretches;
-  for (; !victims_.empty() && batch.size() + kLongestGap < job::Control::kMaxOrders &&
+  for (; !victims_.empty() && batch.size() < job::Control::kMaxOrders &&
          copied_bytes + kPageBytes <= room;
        victims_.pop_front()) {
     const PageRef page = space_.table().at_key(victims_.front());
@@ -103,7 +98,6 @@ void Evictor::post() {
     if (!of_file && orders_->distrusts_clean_pages()) space_.make_dirty(page);
     const Task task = task_for(page);
     if (task != Task::drop) copied_bytes += page.range().bytes();
-    if (has_stretches) bridge_to(page, task, batch);
     batch.push_back({.range = page.range(), .task = task, .of_file = of_file, .key = page.key()});
     if (page->source == Page::Source::scratch) batch.back().slot = uint32_t{page->slot};
   }
@@ -112,47 +106,11 @@ void Evictor::post() {
   std::ranges::sort(batch, {}, [](const Orders::Entry& order) { return order.range.start; });
   uint64_t offset = orders_->next_part() * job::Control::kBatchBytes;
   for (Orders::Entry& order : batch) {
-    if (job::Order::copies(order.task))
+    if (order.task != Task::drop)
       order.offset = std::exchange(offset, offset + order.range.bytes());
   }
   offer_key(std::ranges::count(batch, Task::take_dirty, &Orders::Entry::task) > 0);
   orders_->post(job::Kind::evict, std::move(batch), settling());
-}
-
-bool Evictor::crosses_holes() const {
-  return space_.offers != nullptr && space_.residency().wants_stretches &&
-         !orders_->refuses_stretches();
-}
-
-// The policy gives a region's victims in the order of their keys.
-void Evictor::bridge_to(PageRef page, Task task, std::vector<Orders::Entry>& batch) {
-  if (batch.empty() || (task != Task::drop && batch.back().task != Task::drop)) return;
-  const uint64_t gap = page.key() - batch.back().key - 1;
-  if (gap > std::min(kLongestGap, page.index) || !job::is_in_arena(page.range())) return;
-  for (PageRef hole{page.chunk, page.index - gap}; hole.index < page.index && hold_hole(hole);
-       ++hole.index) {
-    batch.push_back({.range = hole.range(),
-                     .task = Task::hole,
-                     .of_file = hole.is_read_only(),
-                     .key = hole.key()});
-  }
-}
-
-// It counts as loading, so that nothing else loads it. Its faults wait as those of a victim do.
-bool Evictor::hold_hole(PageRef page) {
-  if (!is_stored_only(page)) return false;
-  if (space_.offers != nullptr) {
-    const Offers::Entry entry = space_.offers->find(page.range().start);
-    if (entry && (entry.get().state != Offers::State::offered || !entry.take_back())) return false;
-  }
-  page->state = Page::State::loading;
-  page->use.ordered = true;
-  return true;
-}
-
-void Evictor::release_hole(PageRef page) {
-  page->state = Page::State::absent;
-  if (const auto& offer_again = space_.residency().on_leave) offer_again(page);
 }
 
 void Evictor::offer_key(bool is_wanted) {
@@ -191,10 +149,6 @@ void Evictor::resume() {
     if (order.range.empty()) continue;
     const PageRef page = space_.table().at_key(order.key);
     const bool dirty = order.task == Task::take_dirty;
-    if (order.task == Task::hole) {
-      if (!hold_hole(page)) order = {};
-      continue;
-    }
     // Only a page that has been put back is dirty under an order for a clean one.
     if (!dirty && page->source == Page::Source::zeros) {
       order = {};
@@ -283,12 +237,9 @@ void Evictor::settle(const Orders::Entry& order, Orders::State state, const std:
   if (state == Orders::State::damaged) {
     has_lost_pages_ = true;
     status_.fail(
-        "a raw system call moved, emptied, protected or forked memory in the middle of its "
-        "eviction, or a store reached a read-only page then");
+        "a raw system call moved, protected or forked memory in the middle of its eviction, "
+        "or a store reached a read-only page then");
   }
-  if (order.task == Task::hole) return release_hole(page);
-  if (order.was_in_stretch)
-    status_.count([](PagingCounters& counters) { ++counters.evicted_in_stretches; });
   if (state == Orders::State::put_back && !order.of_file) space_.make_dirty(page);
   const bool dirty = order.task == Task::take_dirty;
   if (state != Orders::State::evicted && (dirty || state != Orders::State::evicted_without_bytes)) {

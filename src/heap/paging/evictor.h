@@ -51,11 +51,6 @@ class Evictor {
   std::optional<Slots::Slot> compress(PageRef page, bool is_clean, const std::byte* bytes,
                                       const Sketcher::Result* sketched);
   void evict_from_image(PageRef page);
-  bool crosses_holes() const;
-  /// Adds orders for the holes between the batch's last victim and this one, if that joins them.
-  void bridge_to(PageRef page, job::Order::Task task, std::vector<Orders::Entry>& batch);
-  bool hold_hole(PageRef page);
-  void release_hole(PageRef page);
   void offer_key(bool is_wanted);
   Orders::Settle settling();
   void settle(const Orders::Entry& order, Orders::State state, const std::byte* buffer);

@@ -23,7 +23,7 @@ void Orders::post(job::Kind kind, std::vector<Entry> orders, Settle settle, int 
     shared.offset = orders_[i].offset;
     shared.task = orders_[i].task;
     shared.of_file = orders_[i].of_file ? 1 : 0;
-    shared.events = shared.has_rest = shared.is_sketched = shared.was_in_stretch = 0;
+    shared.events = shared.has_rest = shared.is_sketched = 0;
     shared.state.store(State::posted, std::memory_order_release);
   }
   agent_.start_batch(kind, first, orders.size(), file);
@@ -190,7 +190,6 @@ bool Orders::finish_batch() {
 void Orders::settle(size_t index, State state) {
   orders_[index].has_rest = control_->orders[index].has_rest != 0;
   orders_[index].is_sketched = control_->orders[index].is_sketched != 0;
-  orders_[index].was_in_stretch = control_->orders[index].was_in_stretch != 0;
   if ((control_->orders[index].events & job::Order::kAbandoned) != 0)
     abandoned_.push_back(orders_[index].range);
   settle_(std::exchange(orders_[index], {}), state);

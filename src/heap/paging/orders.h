@@ -27,7 +27,6 @@ class Orders {
     /// As in job::Order, once it is settled.
     bool has_rest = false;
     bool is_sketched = false;
-    bool was_in_stretch = false;
   };
   /// Called once for each order. The state comes from the agent, and may be anything.
   using Settle = std::function<void(const Entry&, State)>;
@@ -61,7 +60,6 @@ class Orders {
   /// As in Changes::Listener.
   std::optional<Range> growth() const;
   bool distrusts_clean_pages() const { return control_->distrusts_clean_pages != 0; }
-  bool refuses_stretches() const { return control_->refuses_stretches != 0; }
   bool busy() const { return !batches_.empty(); }
   bool is_full() const { return batches_.size() == job::Control::kBatches; }
   /// Which part of the orders, and of the buffer, the next batch gets.

@@ -261,10 +261,7 @@ void Residency::evict(std::span<const uint64_t> keys) {
 }
 
 Residence::Runs Residency::runs_at(uint64_t key) {
-  const PageRef page = table_.at_key(key);
-  return page.chunk->image || (loses_stretches && page->state == Page::State::clean)
-             ? Runs::across_holes
-             : Runs::of_neighbours;
+  return table_.at_key(key).chunk->image ? Runs::across_holes : Runs::of_neighbours;
 }
 
 Residence::Cost Residency::cost_of(uint64_t key) {

@@ -75,9 +75,6 @@ class Residency : private Residence {
   /// Pages that were left uncharged because it was parked are charged at once, as an excess.
   void unpark();
 
-  /// Whether clean victims are to leave with the holes between them, and whether they do.
-  bool wants_stretches = false;
-  bool loses_stretches = false;
   /// It may be null.
   PageObserver* observer = nullptr;
   PresenceObserver* presence = nullptr;

@@ -199,7 +199,6 @@ void Crew::enter(const PageEnded& ended, PageRef page, ShardDesk& desk) {
   } else {
     PL_CHECK(ended.is_patched || (ended.fetch ? ended.fetch->index == index : image != nullptr));
     ++tally_.arrived;
-    tally_.ordered += ended.is_on_credit ? 0 : 1;
     loader_.installed_by_shard(page, ended, std::move(charge));
   }
   if (image != nullptr) image->unpin(index, ended.fetch.has_value());

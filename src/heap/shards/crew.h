@@ -16,8 +16,6 @@ class Crew {
   /// What has happened since it was last asked.
   struct Tally {
     size_t arrived = 0;
-    /// Those of them that the loop had ordered.
-    size_t ordered = 0;
     /// Faults that a shard could never have served.
     size_t handed_back = 0;
     Duration worked{};

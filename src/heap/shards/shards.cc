@@ -18,11 +18,6 @@ constexpr Duration kLongestPause = 2s;
 /// A fault waits behind others once its shard works for this part of the time.
 constexpr double kTooBusy = 0.5;
 constexpr double kTooIdle = 0.22;
-/// Stretches cross holes only while this share of pages comes before its fault. They then gain half
-/// as much again. For 64 threads that wait for each page they lost a quarter, perhaps only while a
-/// fill's dirty pages were leaving. Lower it once that is mended: see
-/// journal/decisions/stretches.md.
-constexpr double kOrderedForStretches = 0.5;
 constexpr size_t kSlackReviewsToShrink = 8;
 /// Events and calls come in bursts.
 constexpr Duration kCalm = 100us;
@@ -110,9 +105,6 @@ void Shards::review() {
   } else if (now > busy_at_ + 2 * kReviewInterval) {
     wanted_ = 0;
   }
-  if (tally.arrived > 0)
-    space_.residency().wants_stretches =
-        is_forced || tally.ordered > kOrderedForStretches * tally.arrived;
   if (are_running() && wanted_ > 0 && !is_forced) resize(tally, passed);
   if (wanted_ > 0 && !crew_ && may_run())
     crew_.emplace(timers_, quota_, space_, memory_, loader_, host_, [this] { attend(); });

@@ -2,8 +2,6 @@
 
 #include <cstring>
 
-#include "sim/world/dice.h"
-
 namespace pagelend::sim {
 
 using job::Control;
@@ -98,98 +96,8 @@ Task FakeAgent::carry_out(std::span<Order> orders) {
       victims.push_back({&order, half});
     }
   }
-  set_stretches_aside(victims);
-  co_await take_runs(victims);
-  co_await release(victims);
-  co_await drop_stretches(victims);
-  co_await take_runs(victims);
-  co_await release(victims);
-  for (std::span<Victim> left = victims; !left.empty();) {
-    Order& order = *left.front().order;
-    const std::span<Victim> halves = left.first(order.range.bytes() / kOsPageBytes);
-    const auto is_in_place = [](const Victim& half) {
-      return half.fate != Fate::gone && half.fate != Fate::missing;
-    };
-    const bool may_be_in_child = order.was_in_stretch != 0 && (order.events & Order::kForked) != 0;
-    order.has_rest = std::ranges::any_of(halves, is_in_place) || may_be_in_child ? 1 : 0;
-    order.state = damaged_ ? State::damaged : outcome_of(halves);
-    left = left.subspan(halves.size());
-  }
-  co_await threads.yield();
-}
-
-// The real one forgoes stretches once it has seen a raw call. Here those go on meeting them.
-void FakeAgent::set_stretches_aside(std::span<Victim> victims) {
-  const bool has_stretches = chance(process_.random(), 0.8);
-  for (Victim& victim : victims) {
-    if (victim.order->task == Order::Task::hole) {
-      verdict_.probe("agent: hole held");
-      victim.fate = Victim::Fate::missing;
-    }
-    if (victim.order->task == Order::Task::drop && process_.stripes.cover(victim.address) &&
-        has_stretches)
-      victim.fate = Victim::Fate::later;
-  }
-}
-
-Task FakeAgent::drop_stretches(std::span<Victim> victims) {
-  using Fate = Victim::Fate;
-  if (std::ranges::count(victims, Fate::later, &Victim::fate) == 0) co_return;
-  const auto stays = [](const Victim& each) {
-    return each.fate != Fate::later && each.fate != Fate::gone && each.fate != Fate::missing;
-  };
-  const auto ends = [&](const Victim& earlier, const Victim& later) {
-    return later.address != earlier.address + kOsPageBytes || stays(earlier) || stays(later) ||
-           process_.at(later.address).watcher != process_.at(earlier.address).watcher;
-  };
-  for (std::span left = victims; !left.empty();) {
-    const auto last = std::ranges::adjacent_find(left, ends);
-    const std::span run(left.begin(), last == left.end() ? last : last + 1);
-    left = left.subspan(run.size());
-    if (std::ranges::count(run, Fate::later, &Victim::fate) == 0) continue;
-    bool has_dropped = false;
-    co_await drop_stretch(run, has_dropped);
-    for (Victim& victim : run) {
-      if (victim.fate != Fate::later) continue;
-      victim.fate = has_dropped ? Fate::gone : Fate::untried;
-      victim.order->was_in_stretch |= has_dropped ? 1 : 0;
-    }
-  }
-  while (process_.is_changing() || control_->turn != 0) co_await process_.threads.sleep(50us);
-}
-
-Task FakeAgent::drop_stretch(std::span<Victim> run, bool& has_dropped) {
-  using Hearing = job::Stretch::State;
-  const Range range{run.front().address, run.back().address + kOsPageBytes};
-  const auto is_fit = [&](const OsPage& page) {
-    return page.is_watched && page.mapping == process_.at(range.start).mapping;
-  };
-  if (!process_.stripes.cover(range.start) || process_.watcher_at(range.start).changing > 0 ||
-      !std::ranges::all_of(process_.pages(range), is_fit) ||
-      std::ranges::any_of(run, [](const Victim& each) { return each.order->events != 0; })) {
-    co_return;
-  }
-  const size_t lane = process_.stripes.lane_of(range.start);
-  job::Stretch& stretch = control_->stretches.at(lane);
-  stretch.range = range;
-  stretch.state = Hearing::announced;
-  process_.contested = range.start;
-  co_await process_.threads.yield();
-  process_.contested = 0;
-  co_await process_.drop(range);
-  while ((control_->lanes_turn >> lane & 1U) != 0) co_await process_.threads.sleep(10us);
-  while ((control_->turn & Control::kReading) != 0) co_await process_.threads.sleep(10us);
-  const bool is_ambiguous = stretch.state.exchange(Hearing::none) == Hearing::ambiguous;
-  verdict_.probe(is_ambiguous ? "agent: stretch met a raw call" : "agent: stretch dropped");
-  damaged_ |= is_ambiguous;
-  has_dropped = true;
-}
-
-Task FakeAgent::take_runs(std::span<Victim> victims) {
-  using Fate = Victim::Fate;
   for (size_t first = 0, end = 0; first < victims.size(); first = end) {
     end = first + 1;
-    if (victims[first].fate != Fate::untried) continue;
     while (end < victims.size() && is_in_run(victims[end - 1], victims[end])) ++end;
     // A half that stays behind its page would no longer be counted.
     const Victim* before = first > 0 ? &victims[first - 1] : nullptr;
@@ -201,20 +109,28 @@ Task FakeAgent::take_runs(std::span<Victim> victims) {
     }
     co_await take(std::span(victims).subspan(first, end - first));
   }
-}
-
-Task FakeAgent::release(std::span<Victim> victims) {
-  co_await process_.threads.yield();
+  co_await threads.yield();
   for (Victim& victim : victims) {
-    if (victim.fate != Victim::Fate::staged) continue;
+    if (victim.fate != Fate::staged) continue;
     if (victim.frame->references > 0) {
       co_await put_back(victim);
     } else {
-      victim.fate = Victim::Fate::gone;
+      victim.fate = Fate::gone;
     }
     victim.frame.reset();
   }
-  co_await process_.threads.yield();
+  co_await threads.yield();
+  for (std::span<Victim> left = victims; !left.empty();) {
+    Order& order = *left.front().order;
+    const std::span<Victim> halves = left.first(order.range.bytes() / kOsPageBytes);
+    const auto is_in_place = [](const Victim& half) {
+      return half.fate != Fate::gone && half.fate != Fate::missing;
+    };
+    order.has_rest = std::ranges::any_of(halves, is_in_place) ? 1 : 0;
+    order.state = damaged_ ? State::damaged : outcome_of(halves);
+    left = left.subspan(halves.size());
+  }
+  co_await threads.yield();
 }
 
 Task FakeAgent::still_lanes() {
@@ -239,9 +155,8 @@ bool FakeAgent::is_in_run(const Victim& earlier, const Victim& later) {
   };
   const OsPage& low = process_.at(earlier.address);
   const OsPage& high = process_.at(later.address);
-  return later.fate == Victim::Fate::untried && later.address == earlier.address + kOsPageBytes &&
-         low.mapping == high.mapping && low.watcher == high.watcher && is_plain(low) &&
-         is_plain(high);
+  return later.address == earlier.address + kOsPageBytes && low.mapping == high.mapping &&
+         low.watcher == high.watcher && is_plain(low) && is_plain(high);
 }
 
 Task FakeAgent::take(std::span<Victim> run) {
@@ -255,7 +170,6 @@ Task FakeAgent::take(std::span<Victim> run) {
   // The staging area has the main userfaultfd.
   if (has_events || process_.userfaults.front().changing > 0) {
     verdict_.probe("kernel: move refused for an event");
-    for (Victim& victim : run) victim.fate = Fate::busy;
   } else {
     for (size_t i = 0; i < run.size(); ++i) {
       const bool follows =
@@ -279,7 +193,7 @@ FakeAgent::Victim::Fate FakeAgent::move_out(Victim& victim) {
   victim.frame = std::move(page.frame);
   victim.was_staged = true;
   page.is_protected = false;
-  if (Order::copies(victim.order->task))
+  if (victim.order->task != Order::Task::drop)
     std::memcpy(copy_of(victim), victim.frame->words.data(), kOsPageBytes);
   return Fate::staged;
 }

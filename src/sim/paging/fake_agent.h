@@ -32,11 +32,11 @@ class FakeAgent {
 
  private:
   struct Victim {
-    enum class Fate : uint8_t { untried, later, staged, gone, put_back, missing, stays, busy };
+    enum class Fate : uint8_t { staged, gone, put_back, missing, stays, busy };
 
     job::Order* order;
     uintptr_t address;
-    Fate fate = Fate::untried;
+    Fate fate = Fate::busy;
     std::shared_ptr<PageFrame> frame;
     bool was_staged = false;
   };
@@ -48,11 +48,6 @@ class FakeAgent {
   void let_lanes_go() { control_->lanes_turn -= job::Control::kWantsLanesStill; }
   Task begin_turn();
   void end_turn();
-  void set_stretches_aside(std::span<Victim> victims);
-  Task drop_stretches(std::span<Victim> victims);
-  Task drop_stretch(std::span<Victim> run, bool& has_dropped);
-  Task take_runs(std::span<Victim> victims);
-  Task release(std::span<Victim> victims);
   /// Whether one move can take both.
   bool is_in_run(const Victim& earlier, const Victim& later);
   Task take(std::span<Victim> run);

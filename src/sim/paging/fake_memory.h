@@ -19,6 +19,8 @@ class FakeMemory final : public pager::ProcessMemory {
   /// Whether an event has left the kernel, and has not been heard.
   bool hides_event() const;
   pager::Inboxes& inboxes() { return inboxes_; }
+  /// The agent's, while there is one.
+  std::shared_ptr<job::Control> control;
 
   std::span<const pager::KernelMessage> read(Client& client) override;
   void hearing(const pager::KernelMessage* event) override { inboxes_.hearing(event); }
@@ -39,7 +41,7 @@ class FakeMemory final : public pager::ProcessMemory {
   std::optional<bool> watches_as_one(Range range) override;
   job::Stripes stripes() const override { return process_.stripes; }
   std::vector<std::shared_ptr<pager::Lane>> lanes() override;
-  bool lend_lanes() override { return !is_stalled_ && inboxes_.lend(); }
+  bool lend_lanes() override { return !is_stalled_ && inboxes_.lend(control); }
   void take_lanes_back() override { inboxes_.take_back(); }
   bool are_lanes_lent() const override { return inboxes_.are_lent(); }
   Time clock() const override { return host_.context().now(); }

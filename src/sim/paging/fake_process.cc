@@ -137,22 +137,6 @@ Task FakeProcess::remap(Range from, Range to, bool is_raw) {
   co_await report_unmap(Watchers(1, added.watcher), from);
 }
 
-// It is reported for each mapping that a raw call has left of the range.
-Task FakeProcess::drop(Range range) {
-  for (Range piece; !range.empty(); range.start = piece.end) {
-    piece = {range.start, range.start + kOsPageBytes};
-    if (!at(piece.start).is_watched) continue;
-    while (piece.end < range.end && at(piece.end).is_watched) piece.end += kOsPageBytes;
-    const uffd_msg event{.event = UFFD_EVENT_REMOVE, .arg = {.remove = {piece.start, piece.end}}};
-    co_await report(begin_events(piece).front(), event);
-    co_await threads.yield();
-    for (OsPage& page : pages(piece)) {
-      page.frame.reset();
-      page.is_protected = false;
-    }
-  }
-}
-
 // The child must not use what another thread was changing, since it cannot tell how far that got.
 Task FakeProcess::fork(FakeProcess& child) {
   for (size_t i = 1; i < pages_.size(); ++i) {

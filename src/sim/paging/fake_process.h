@@ -89,8 +89,6 @@ class FakeProcess {
   Task discard(Range range);
   /// mremap, of a part of one mapping. `to` may be longer, and may start where `from` does.
   Task remap(Range from, Range to, bool is_raw);
-  /// The agent's discard within a stripe, which must leave the program's content as it is.
-  Task drop(Range range);
   /// `child` is new.
   Task fork(FakeProcess& child);
   /// As much of the range's start as has one watcher.

@@ -81,7 +81,7 @@ void PagedProcess::hear(FakeAgent::Says message) {
   using Says = FakeAgent::Says;
   if (message == Says::read_events) return paging_.changes().apply();
   if (message == Says::done) return paging_.agent()->batch_done();
-  memory_.inboxes().attach(agent_.control());
+  memory_.control = agent_.control();
   paging_.attach(*agent_.control(), *this);
   paging_.agent()->wake();
   residency().charge_inherited(

@@ -241,7 +241,6 @@ def check_report(job, verdict):
         verdict.counts[f"loads of {job['command'][0]} redirected by default"] += redirected
         verdict.require("plain_digest" in job, SAME_CODE, f"{who} is unlisted, but got lines")
     verdict.counts["pages that shards served"] += report.get("by_shards", 0)
-    verdict.counts["pages dropped in stretches"] += report.get("evicted_in_stretches", 0)
     verdict.counts["pages fetched ahead"] += report["prefetched"]
     verdict.counts["jobs that evicted"] += any(report["evictions"].values())
     verdict.counts["loads redirected"] += report["lines"]["patched_loads"]

@@ -39,7 +39,6 @@ CORNERS = r"""
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
-#include <sys/ioctl.h>
 #include <sys/mman.h>
 #include <sys/prctl.h>
 #include <sys/syscall.h>
@@ -148,7 +147,6 @@ static void reading(void) {
   heap = mmap(0, kBytes, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
   memset(heap, 7, kBytes), check(0), check(0), check(0);
 }
-static void reading_beside_driver(void) { ioctl(-1, 0x1b01), reading(); }
 static void by_descriptor(void) {
   fexecve(open(words[0], O_PATH | O_CLOEXEC), (char*[]){words[0], "reading", 0}, environ), exit(1);
 }
@@ -199,7 +197,7 @@ int main(int count, char** arguments) {
 #define CASE(name) if (!strcmp(words[1], #name)) name();
   CASE(robust_mutex) CASE(inheriting_mutex) CASE(detached_threads) CASE(first_thread_ends_first)
   CASE(cancelling) CASE(child_with_own_stack) CASE(many_children) CASE(static_array)
-  CASE(mapped_index) CASE(nothing) CASE(describe) CASE(reading) CASE(reading_beside_driver)
+  CASE(mapped_index) CASE(nothing) CASE(describe) CASE(reading)
   CASE(by_descriptor) CASE(stopped_groups) CASE(trapping_filter) CASE(beside_thread)
   CASE(own_stack_in_place_of_one)
 }
@@ -263,17 +261,6 @@ def test_a_corner(start_cluster, work, ordinary_user, kind, case):
     done, report = run_job(cluster, work, [program, case], **ordinary_user)
     assert (done.returncode, done.stdout, done.stderr) == (0, "", "")
     assert report["evictions"]["dirty"] > 2000 and report["peak_unpaged_bytes"] < 8 * MIB
-
-
-@pytest.mark.parametrize("kind", ["pie", "musl"])
-def test_one_that_talks_to_a_driver_goes_without_stretches(start_cluster, work, monkeypatch, kind):
-    monkeypatch.setenv("PAGELEND_LANES", "4")
-    cluster = start_cluster(5, memory="16M", disk="none", net_delay=0, always_borrow=True)
-    program = corners(work, kind)
-    for case in "reading", "reading_beside_driver":
-        done, report = run_job(cluster, work, [program, case])
-        assert (done.returncode, done.stdout) == (0, "") and report["by_shards"] > 0
-        assert (report["evicted_in_stretches"] > 0) == (case == "reading")
 
 
 def test_one_that_fits_is_not_paged_for_a_thread(start_cluster, work):

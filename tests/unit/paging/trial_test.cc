@@ -14,9 +14,7 @@ TEST(PagingTrials, KeepEveryPromiseAndReachEveryRareBranch) {
     EXPECT_EQ(result.failure, "") << "pagelend-sim replay --paging " << seed;
     for (const auto& [name, times] : result.probes) probes[name] += times;
   }
-  for (const char* rare : {"agent: hole held",
-                           "agent: stretch dropped",
-                           "kernel: event overtaken",
+  for (const char* rare : {"kernel: event overtaken",
                            "kernel: fault withdrawn",
                            "kernel: install met a present page",
                            "kernel: install refused for an event",

@@ -1,11 +1,9 @@
-// Correct programs that meet the dropping of clean pages with the holes between them.
+// Correct programs that meet the eviction of a comb: clean pages with holes between them.
 
-#include <sys/ioctl.h>
 #include <sys/uio.h>
 
 #include <array>
 
-#include "cues.h"
 #include "readers.h"
 
 using namespace kit;  // NOLINT(google-build-using-namespace)
@@ -60,7 +58,7 @@ void pipe_sees_later_writes(uint64_t tag) {
   EXPECT(pipe(ends.data()) == 0);
   for (size_t page = 0; page < kPages; page += 2) {
     const iovec held{memory + page * kPage, kPage};
-    EXPECT(vmsplice(ends[1], &held, 1, 0) == kPage);
+    EXPECT(hidden_call(SYS_vmsplice, ends[1], &held, 1, 0) == kPage);
   }
   page_out_and_wait(memory);
   EXPECT(holds(memory, kBytes, tag));
@@ -76,7 +74,7 @@ void pipe_sees_later_writes(uint64_t tag) {
 
 }  // namespace
 
-SCENARIO(overflow_and_write_into_stretches) {
+SCENARIO(overflow_and_write_into_combs) {
   during_evictions([](char* memory, uint64_t tag) {
     const auto word_at = [=](size_t page) {
       return reinterpret_cast<uint64_t*>(memory + page * kPage);
@@ -88,8 +86,7 @@ SCENARIO(overflow_and_write_into_stretches) {
   });
 }
 
-// No move would take a file's private pages, but a discard does.
-SCENARIO(overflow_and_map_a_file_in_place_of_stretches) {
+SCENARIO(overflow_and_map_a_file_in_place_of_combs) {
   const int file = make_file("zeros", kBytes, 0);
   during_evictions([file](char* memory, uint64_t tag) {
     if (tag < kRounds / 2) return;
@@ -101,7 +98,7 @@ SCENARIO(overflow_and_map_a_file_in_place_of_stretches) {
   });
 }
 
-SCENARIO(overflow_and_fork_beside_stretches) {
+SCENARIO(overflow_and_fork_beside_combs) {
   during_evictions([](char* memory, uint64_t tag) {
     const auto is_right = [=] { return holds(memory, kBytes, tag); };
     if (tag % 3 == 0) in_raw_child(is_right);
@@ -109,7 +106,7 @@ SCENARIO(overflow_and_fork_beside_stretches) {
   });
 }
 
-SCENARIO(overflow_and_split_the_mappings_of_stretches) {
+SCENARIO(overflow_and_split_the_mappings_of_combs) {
   during_evictions([](char* memory, uint64_t tag) {
     char* part = memory + kBytes / 2;
     if (tag % 3 == 0) EXPECT(madvise(part, kPage, MADV_NOHUGEPAGE) == 0);
@@ -120,51 +117,15 @@ SCENARIO(overflow_and_split_the_mappings_of_stretches) {
   });
 }
 
-// Stretches are dropped until the first pipe comes.
-SCENARIO(overflow_and_give_stretches_to_a_pipe) {
+SCENARIO(overflow_and_give_combs_to_a_pipe) {
   during_evictions([](char* /*memory*/, uint64_t tag) {
     if (tag > kRounds - 20) pipe_sees_later_writes(tag);
   });
-  const iovec held{&errno, 1};
-  EXPECT(!is_job() || hidden_call(SYS_vmsplice, -1, &held, 1) == -ENOSYS);
 }
 
-SCENARIO(overflow_after_a_request_to_a_driver) {
-  constexpr unsigned long kOfInfiniBand = 0x1b01;
-  EXPECT(ioctl(-1, kOfInfiniBand) < 0);
-  during_evictions([](char* memory, uint64_t tag) { EXPECT(holds(memory, kBytes, tag)); });
-}
-
-// The job may be ended instead, if the first of these calls meets a stretch.
-SCENARIO(overflow_and_discard_within_stretches) {
+SCENARIO(overflow_and_discard_within_combs) {
   during_evictions([](char* memory, uint64_t tag) {
-    if (tag < kRounds / 2) return;
     EXPECT(hidden_call(SYS_madvise, memory + kBytes / 4, kBytes / 4, MADV_DONTNEED) == 0);
     EXPECT(holds(memory, kBytes / 4, tag) && holds(memory + kBytes / 4, kBytes / 4, 0));
   });
-}
-
-// It is told an address, and unmaps the half of a page that ends there. It needs no fault for that,
-// since the node may be stopped. Only first halves are read meanwhile.
-SCENARIO(overflow_and_unmap_where_told) {
-  EXPECT(mlockall(MCL_CURRENT) == 0);
-  char* memory = filled(kOverflow, 1);
-  const auto is_right = [=](size_t half) {
-    return *reinterpret_cast<uint64_t*>(memory + half) == word_of(1, half / 8);
-  };
-  EXPECT(holds(memory, kOverflow, 1));
-  const std::jthread reader([&](const std::stop_token& stop) {
-    for (uint64_t step = 1; !stop.stop_requested(); ++step)
-      EXPECT(is_right(word_of(2, step) % kOverflow / kPage * kPage));
-  });
-  char* end = nullptr;
-  hidden_call(SYS_munmap, end, size_t{0});
-  say_ready();
-  EXPECT(read(STDIN_FILENO, static_cast<void*>(&end), sizeof end) == sizeof end);
-  if (end != nullptr) EXPECT(hidden_call(SYS_munmap, end - kHalf, kHalf) == 0);
-  // Another eviction would mend the other half.
-  for (int left = end != nullptr ? 500 : 0; left > 0; --left, usleep(100))
-    EXPECT(is_right(end - kPage - memory));
-  for (size_t half = 0; half < kOverflow; half += kHalf)
-    EXPECT(memory + half + kHalf == end || is_right(half));
 }
