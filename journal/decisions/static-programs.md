@@ -67,7 +67,7 @@ Then 14 programs overflowed a node of 48 MB about four times, with four lanes, w
 | `fexecve` with O_PATH runs unpaged | The descriptor cannot be read. | It is opened again through `/proc`. |
 | A cancelled thread skips its destructors | [Its own entry](../bugs/cancelled-in-a-stub.md) | |
 | A program that fits is paged from its first thread on, and a thread costs 340 µs against 50 | Each thread's id was pinned, although the top of a mapping with MAP_STACK is never paged. | The hooks remember where 512 of those end. Any other stack is pinned as before. |
-| A driver might read old bytes from a [stretch](stretches.md) | `ioctl` had no hook. It was a known limit, and no driver here shows it. | The request ends stretches, and is then made at its site, since it may wait. |
+| A driver might read old bytes from a [stretch](stretches.md) | `ioctl` had no hook. It was a known limit, and no driver here shows it. | Stretches have been deleted, and the hook with them. |
 
 One false trail: musl seemed to get no shards. A program that never calls `free` is linked with a simpler `malloc`, which uses the break.
 

@@ -1,5 +1,24 @@
 # Dropping stretches of clean pages in place
 
+**Result.** Deleted before any release. At a fast site they took a scan from 175,000 to 299,000 pages a second, and pages that scouts foresee from 67,000 to 100,000. But [they could not be made sound](#why-they-were-deleted) in small code.
+Commit 6ea24692 has all of it. The other sections describe that commit.
+
+## Why they were deleted
+
+A move is followed by the kernel's word that nothing refers to the page. A discard has no such check, so [the argument](#assumptions) rested on seeing every call that lends a page or splits a mapping.
+Against that a device could read old bytes in silence, and a tester's raw `MADV_DONTDUMP` ended a correct job in 5 s. A raw `vmsplice`, which works in 0.5.0, had to be refused.
+
+| Option | Verdict |
+|---|---|
+| No stretch while a device other than the harmless ones is open | A look at the descriptors misses one that is opened during the batch, or has been passed on and closed. It does nothing for raw advice. |
+| No stretch if the code has a raw `ioctl`, `madvise`, `munmap` or `mlock` | The hook of `ioctl` is a symbol, which `dlsym` on the C library and `RTLD_DEEPBIND` pass. io_uring discards memory and asks drivers without any such call. |
+| Take the first report of each address for the agent's, and any second for the program's | It would cure most ambiguous discards, but not one beside a call that fails halfway. It needs a bitmap that survives the daemon, and does nothing for drivers. |
+| Off by default | An option is no fix, and it would keep 570 lines that few run. |
+| **Delete them** | Chosen. Both gains were at a fast site and missed their targets, and 64 threads that wait had lost. The default link carries 150,000 pages a second, fewer than moves take in a scan. The rule that shipped had never been timed. |
+
+These options were weighed by reading, and not built. The scenarios stay, as `test_clean_victims.py`. Its raw discards must now never end the job, and its `vmsplice` is raw.
+Whoever tries again needs a way of dropping that spares a page with a reference. `MADV_FREE` with `MADV_PAGEOUT` is one, if its race with a raw fork can be closed.
+
 ## Problem
 
 [Moves bound one process](sweeps.md#what-binds-the-kernels-moves) at about 56,000 pages a second. Each takes a run of about five pages and interrupts every core that the process is using, and on Linux 6.18 all queue for one lock.

@@ -104,7 +104,7 @@ The suspicion of shared page tables was tried by giving each thread 2 MB of stag
 So more threads only queue for that lock, and the change was not kept. On 7.3 the host was too busy to tell. Two ways are left:
 
 - Give stripes an `anon_vma` each. They must then be split before their first touch, and differ in some flag, or the kernel shares a neighbour's.
-- Drop clean pages in place, which needs no move and flushes once for a region. [That was built.](stretches.md)
+- Drop clean pages in place, which needs no move and flushes once for a region. [That was built, and deleted again.](stretches.md)
 
 ## Fills, and why bwa lost
 
