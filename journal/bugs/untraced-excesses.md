@@ -12,7 +12,14 @@ Expected to fail: `test_a_node_whose_disk_is_full_has_no_excess`, which showed i
 All 81 came from `UnpagedWatch::check`, which charges what the kernel has already given a process outside the pager. They left at most 624 KiB. The statuses with more had memory that was not charged at all, and those runs' reports named a file that was left to the kernel.
 So this is [that bug](kernels-mappings-pass-the-limit.md). The first guess, a volume's start on a full disk, was wrong: no volume's charge was among them. The eight rounds in which CI allows no excess never made such a charge, in one run each.
 
-**Others of that run,** which have no test:
+**In the simulator, traced and open.** Two of the first 1,500 seeds of `check --paging` passed the node's limit. `tests/mutants/run` discounts such seeds. Their numbers move with the code.
+
+| Seed | Excess | Cause |
+|---|---|---|
+| 367 | 20 pages, for one turn of the loop | During a fork no page can be evicted. After 100 ms of that, `Memory::admit_first_waiter` serves the first charge without room. Here that was a refill's buffer of 32 pages, which could have waited. |
+| 921 | 5 pages | `AddressSpace::copy_from` charges a child's tables after it has made them. |
+
+**Others of the run of all rounds,** which have no test:
 
 | Rounds | Excess |
 |---|---|
