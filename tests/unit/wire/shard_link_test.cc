@@ -315,9 +315,10 @@ TEST_F(ServingThreadsTest, TheyAnswerWhileTheLoopStandsStill) {
   for (const Time end = clock_now() + 30s; !is_answered() && clock_now() < end;)
     std::this_thread::sleep_for(1ms);
   ASSERT_TRUE(is_answered());
-  run_until([&] { return pages.age({kSet, 40}) < kAgeBuckets - 1; });
+  // Within four hours of the machine's start, rounding can put it in the last bucket but one.
+  run_until([&] { return pages.age({kSet, 40}) < kAgeBuckets - 2; });
   EXPECT_GE(other->lender.counters().served, before + 3);
-  EXPECT_LT(pages.age({kSet, 40}), kAgeBuckets - 1);
+  EXPECT_LT(pages.age({kSet, 40}), kAgeBuckets - 2);
 }
 
 TEST_F(ServingThreadsTest, TheLoopAnswersForMissingPagesAndNobodyForAStranger) {
