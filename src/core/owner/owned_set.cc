@@ -95,7 +95,11 @@ bool OwnedSet::keeps_by_choice(PageIndex index) {
 }
 
 bool OwnedSet::wants_bytes(PageIndex index) {
-  return !has_place(index) && !keeps_by_choice(index) &&
+  if (has_place(index)) {
+    duplicates_.count_on(index);
+    return false;
+  }
+  return !keeps_by_choice(index) &&
          (borrowing_.placement.full() ||
           (!waiting_ && is_allowed(index) && borrowing_.placement.would_place(0)));
 }
@@ -103,6 +107,7 @@ bool OwnedSet::wants_bytes(PageIndex index) {
 void OwnedSet::evicted(PageIndex index, Frame frame, Age age) {
   if (age != kAgeAsleep) activity_.count();
   on_disk(index, 1);
+  duplicates_.has_left(index);
   // Or sleepers would fill the room that other sleepers have made for a busy job.
   if (has_place(index) || (age == kAgeAsleep && borrowing_.placement.scarce())) return;
   SourceChoice& choice = fetches_.choice();
@@ -292,7 +297,9 @@ void OwnedSet::arrived(PageIndex index, const Fetched& fetched, Urgency urgency)
   if (urgency == Urgency::guess) set_away(index, false);
   if (fetched.outcome == Outcome::remote) copies_.served(index, fetched.hosted);
   if (fetched.outcome == Outcome::remote && frees_duplicates()) {
-    copies_.release(index);
+    const size_t most = spared_duplicates();
+    const bool has_room = most > 0 && copies_.size() <= away_count_ + most;
+    has_room ? duplicates_.spare(index, most, owner_.epoch_) : copies_.release(index);
   } else {
     duplicates_.suspect(index);
   }
@@ -303,6 +310,12 @@ void OwnedSet::arrived(PageIndex index, const Fetched& fetched, Urgency urgency)
     need_.missed();
     loader_.missed(index);
   }
+}
+
+// All sets together take under a third of the room beyond the last tenth, and stripes get the rest.
+size_t OwnedSet::spared_duplicates() const {
+  const double part = allowed_.is_tight() ? 0 : (borrowing_.placement.free_part() - 0.1) / 3;
+  return static_cast<size_t>(std::max(part, 0.0) * static_cast<double>(copies_.size()));
 }
 
 void OwnedSet::placed(PageIndex index, const Peer& lender, uint64_t version) {

@@ -142,6 +142,8 @@ class OwnedSet : public PrivateSet,
   bool frees_duplicates() const {
     return allowed_.is_tight() || borrowing_.placement.frees_duplicates();
   }
+  /// How many of the pages that it has just fetched may keep their copies even so.
+  size_t spared_duplicates() const;
 
   Owner& owner_;
   Borrowing& borrowing_;

@@ -248,6 +248,44 @@ TEST_F(Repair, CopiesOfResidentPagesGoWhenMemoryIsShort) {
   EXPECT_EQ(hosted(), 69);
 }
 
+TEST_F(Repair, AFewFetchedPagesKeepTheirCopiesForAnEpochAndLeaveWithoutAPush) {
+  lend(1000);
+  world.run_for(kEpoch);
+  placement.is_scarce = true;
+  placement.free = 0.225;  // A third of what is beyond a tenth is a 24th.
+  for (PageIndex index = 0; index < 100; ++index) read(index);
+  world.run_for(kEpoch / 4);
+  EXPECT_EQ(hosted(), 900 + 1000 / 24);
+
+  for (PageIndex index = 0; index < 20; ++index) evict(index);
+  world.run_for(kEpoch);
+  EXPECT_EQ(owner.counters().pushed, 1000);
+  EXPECT_EQ(hosted(), 920);
+  EXPECT_EQ(read(0), Outcome::remote);
+}
+
+TEST_F(Repair, NoFetchedPageKeepsItsCopyInTheLastTenth) {
+  lend(1000);
+  placement.is_scarce = true;
+  placement.free = 0.1;
+  for (PageIndex index = 0; index < 100; ++index) read(index);
+  world.run_for(kEpoch / 4);
+  EXPECT_EQ(hosted(), 900);
+}
+
+TEST_F(Repair, AVictimThatLeavesWithoutItsBytesKeepsItsCopyThroughASweep) {
+  lend(100);
+  for (PageIndex index = 0; index < 30; ++index) read(index);
+  ASSERT_FALSE(set->wants_bytes(0));
+  ASSERT_FALSE(set->wants_bytes(1));
+  placement.is_scarce = true;
+  ASSERT_TRUE(world.run_until([&] { return hosted() <= 72; }, 2 * kEpoch));
+  set->evicted(0, {}, 0);
+  world.run_for(2 * kEpoch);
+  EXPECT_EQ(hosted(), 71) << "page 1 has stayed, so its copy goes";
+  EXPECT_EQ(read(0), Outcome::remote);
+}
+
 TEST_F(Repair, SuchCopiesGoWithinThreeEpochsFromAFullSizeSetToo) {
   constexpr PageIndex kApart = 4000;  // 3,000 such steps span 90 GB.
   for (PageIndex step = 0; step < 3000; ++step) evict(step * kApart);

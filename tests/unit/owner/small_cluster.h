@@ -43,11 +43,13 @@ class InTurn : public Placement {
   void silent(const Peer& lender) override { unusable_.insert(lender); }
   void freed(const Peer& lender, size_t pages) override { freed_at[lender] += pages; }
   bool scarce() const override { return is_scarce; }
+  double free_part() const override { return free; }
   bool full() const override { return is_full; }
   bool fleeting() const override { return is_fleeting; }
 
   std::vector<Peer> lenders;
   std::map<Peer, size_t> freed_at;
+  double free = 1;
   bool is_scarce = false;
   bool is_full = false;
   bool is_fleeting = false;
