@@ -2,7 +2,7 @@
 time goes.
 
 Each machine that is to run a job first runs `prepare`. Start `work` on all machines with the same
-hosts, key and times. `check` reads the records.
+hosts, key and times. Racks have 16 machines. `check` reads the records.
 """
 
 import argparse
@@ -28,6 +28,17 @@ KINDS = (
 )
 
 
+def add_machine_options(working: argparse.ArgumentParser) -> None:
+    add = working.add_argument
+    add("hosts", nargs="+", help="all machines, rack by rack")
+    add("--me", required=True, help="this one among them")
+    add("--key", type=Path, required=True, help="from `pagelend keygen`")
+    add("--dir", type=Path, required=True, help="for the backing store and the log")
+    add("--record", type=Path, required=True)
+    add("--start", type=float, required=True, metavar="UNIX_TIME", help="of the jobs")
+    add("--seconds", type=positive, default=600, help="that they may take")
+
+
 def add_options(parser: argparse.ArgumentParser) -> None:
     steps = parser.add_subparsers(required=True)
     preparing = steps.add_parser("prepare", help="makes one job's inputs and answer")
@@ -39,14 +50,7 @@ def add_options(parser: argparse.ArgumentParser) -> None:
         add("--job", type=positive, help="its number, which draws its kind and its reads")
         add("--node-mib", type=positive, default=1024, help="jobs have 1.4 times as much")
         add("--scale", type=float, default=1, help="of the large night's reads")
-    add = working.add_argument
-    add("hosts", nargs="+", help="all machines, in racks of 16")
-    add("--me", required=True, help="this one among them")
-    add("--key", type=Path, required=True, help="from `pagelend keygen`")
-    add("--dir", type=Path, required=True, help="for the backing store and the log")
-    add("--record", type=Path, required=True)
-    add("--start", type=float, required=True, metavar="UNIX_TIME", help="of the jobs")
-    add("--seconds", type=positive, default=600, help="that they may take")
+    add_machine_options(working)
     checking = steps.add_parser("check", help="sums up all machines' records")
     checking.set_defaults(step=check)
     checking.add_argument("records", type=Path, nargs="+")

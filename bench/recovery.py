@@ -82,22 +82,23 @@ class Look:
 
 
 @contextlib.contextmanager
-def watched_job(cluster: Cluster, mib: int) -> Iterator[Callable[[], Look]]:
+def watched_reads(run: list[str], mib: int) -> Iterator[Callable[[], tuple[float, int, int]]]:
+    """Starts the job by the words `run`. Gives the first three fields of a Look when asked."""
     with tempfile.NamedTemporaryFile() as file:
         file.truncate(THREADS * GAUGE_WORDS * 8)
         gauges = memoryview(mmap.mmap(file.fileno(), 0)).cast("Q")
         job = subprocess.Popen(
-            cluster.job(0, [BUILD / "pagelend-watched", mib, THREADS, file.name])
+            [*run, BUILD / "pagelend-watched", str(mib), str(THREADS), file.name]
         )
 
-        def look() -> Look:
+        def look() -> tuple[float, int, int]:
             if job.poll() is not None:
                 raise RuntimeError(f"the job exited with {job.returncode}")
             at, reads = time.monotonic(), sum(gauges[READS::GAUGE_WORDS])
             longest_us = max(gauges[LONGEST_US::GAUGE_WORDS])
             for thread in range(THREADS):
                 gauges[thread * GAUGE_WORDS + LONGEST_US] = 0
-            return Look(at, reads, longest_us // 1000, cluster.nodes())
+            return at, reads, longest_us // 1000
 
         try:
             wait_for(lambda: job.poll() is not None or gauges[READS], "the heap to be filled", 900)
@@ -152,7 +153,11 @@ def trial(name: str, options: argparse.Namespace) -> None:
         )
         resize(cluster, 0, options.node_mib << 20)
         time.sleep(4)
-        look = stack.enter_context(watched_job(cluster, job_mib))
+        read = stack.enter_context(watched_reads(cluster.job(0, []), job_mib))
+
+        def look() -> Look:
+            return Look(*read(), cluster.nodes())
+
         time.sleep(options.settle)
         calm = watch(look, 5)
         with ThreadPoolExecutor() as thread:
