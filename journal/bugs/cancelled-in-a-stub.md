@@ -12,6 +12,20 @@ The test of cancelling had a thread that slept in `pause`, which has no hook.
 | Divert no futex | Mutexes that inherit priority need the hook. |
 | **Leave a futex or `ioctl` alone between calls of two neighbouring functions** | That is how such a point looks, and none of them takes a mutex. It rests on the layout of glibc, and was checked with 2.17, 2.28, 2.34 and 2.36. |
 
-A program that turns asynchronous cancelling on, and then calls `madvise` or the like, still loses its destructors. POSIX does not allow that, and the manual says what happens.
+**Test.** `test_a_cancelled_thread_runs_its_destructors[waiting]`.
 
-**Test.** `test_a_cancelled_thread_runs_its_destructors`.
+## Asynchronous cancelling
+
+That left a program that turns asynchronous cancelling on, and then calls `madvise` or the like. POSIX does not allow it, but it works without pagelend, and here it lost its destructors in silence.
+
+| Option | Verdict |
+|---|---|
+| Show the handler the registers of the site | If it returns, as for a deferred cancel, the thread goes on from a state that it was never in. |
+| End the job | It would end C programs too, which have no destructors to lose. |
+| Send the signal again a little later | A hook blocks signals, so in a loop of hooked calls it would always come in the same place. |
+| **That, but finish the hook's return for the thread if it is in that place** | Chosen. The registers there are all in the hook's frame, so the result is exact. |
+
+The agent's handler stands before glibc's for signal 32, and jumps there without a frame. Anywhere else in a stub or the agent it sets a timer of 1 ms, whose signal it passes off as the first.
+So a wait for a mutex that inherits priority can no longer be cancelled. The program's own handlers are not wrapped: `pthread_exit` in one still skips destructors, and POSIX does not allow that either.
+
+**Test.** `test_a_cancelled_thread_runs_its_destructors[anywhere]`.

@@ -1,5 +1,7 @@
 # The agent in static programs
 
+**Result.** The same agent enters static programs by a short trace at `exec`, and puts jumps before their own memory calls. They are paged as quickly as dynamic ones, and a start costs 1 to 3 ms.
+
 ## Problem
 
 STAR, DIAMOND and MMseqs2 are shipped static, and so is most of Go. No loader brings the agent into those, and musl's brings it after the C library has begun.
@@ -40,6 +42,8 @@ A stripped program does not say where instructions start. So all 15 possible rea
 | Free Pascal 3.2 | 9 | 0 | All. It is paged as a program with raw calls. |
 
 Against `objdump`, no diverted site was off an instruction in those, busybox, glibc 2.17 and 2.28, or OpenSSL, whose tables hold the bytes four times.
+
+A site that has been found so must also be [surely code](../bugs/data-taken-for-a-call.md).
 
 ## Running a hook
 

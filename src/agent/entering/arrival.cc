@@ -144,7 +144,8 @@ const char* hook_sites() {
   if (!reserve_site_stacks()) return kNoAddresses;
   end_lines();
   const RawCalls& missed = sites.missed;
-  if (!missed.changes_memory && !missed.calls_mprotect && !missed.calls_mremap)
+  if (!missed.changes_memory && !missed.calls_mprotect && !missed.calls_mremap &&
+      !sites.may_miss_any_call)
     hooked_code = sites.code;
   if (const char* obstacle = attach_program(missed, sites.enters_namespaces)) return obstacle;
   open_sites(sites);

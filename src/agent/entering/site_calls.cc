@@ -12,6 +12,7 @@
 
 #include "agent/attaching/last_thread.h"
 #include "agent/attaching/namespaces.h"
+#include "agent/entering/cancelling.h"
 #include "agent/entering/sites.h"
 #include "agent/hooks/arena.h"
 #include "agent/hooks/futexes.h"
@@ -51,7 +52,7 @@ constexpr uint16_t kHooked[] = {
     SYS_mmap, SYS_munmap, SYS_mremap, SYS_mprotect, SYS_pkey_mprotect, SYS_brk, SYS_madvise,
     SYS_mlock, SYS_mlock2, SYS_mlockall, SYS_munlockall, SYS_shmat, kSysMseal,
     SYS_fork, SYS_clone, SYS_clone3, SYS_execve, SYS_execveat, SYS_exit,
-    SYS_futex, SYS_set_tid_address, SYS_set_robust_list,
+    SYS_futex, SYS_set_tid_address, SYS_set_robust_list, SYS_rt_sigaction,
     SYS_io_uring_setup, SYS_io_uring_register, SYS_pidfd_getfd, SYS_close_range,
     SYS_unshare, SYS_setns, SYS_chroot, SYS_pivot_root, SYS_landlock_restrict_self,
     SYS_prctl, SYS_seccomp, SYS_getrlimit, SYS_setrlimit, SYS_prlimit64,
@@ -66,6 +67,7 @@ constinit bool awaits_thread_id = false;
 constinit uintptr_t first_thread_id = 0;
 constinit bool steers_heap = false;
 constinit bool has_loader = false;
+constinit Range stubs{};
 
 // Go reserves its heap at the first of its hints that it gets, and some of those are in the arena.
 bool is_hint_to_refuse(uintptr_t address, long protection, long flags) {
@@ -204,6 +206,7 @@ long call_hook(const Frame& frame, uint32_t* is_taken) {
   const auto call = [&] {
     return on_syscall(frame.rax, given[0], given[1], given[2], given[3], given[4], given[5]);
   };
+  if (frame.rax == SYS_rt_sigaction) return on_cancel_action(given[1], given[2], given[3]);
   if (frame.rax == SYS_brk) return on_brk_in_steps(given[0]);
   if (frame.rax == SYS_mmap && is_second_agent(given[3], given[4])) return -EEXIST;
   if (frame.rax == SYS_mmap && is_hint_to_refuse(given[0], given[2], given[3])) return -ENOMEM;
@@ -225,6 +228,10 @@ extern "C" {
 [[gnu::used]] constinit uintptr_t pagelend_site_stacks = 0;
 [[gnu::visibility("hidden")]] void pagelend_site_call();
 [[gnu::visibility("hidden")]] void pagelend_site_exit();
+[[gnu::visibility("hidden")]] void pagelend_site_return();
+// The linker's names for the ends of the agent's code.
+[[gnu::visibility("hidden")]] extern const char agent_start[] asm("__ehdr_start");
+[[gnu::visibility("hidden")]] extern const char agent_end[] asm("__etext");
 
 /// Gives the frame from which the thread goes on.
 [[gnu::used]] void* pagelend_on_site_call(void* pushed, uint32_t* is_taken) {
@@ -249,9 +256,11 @@ extern "C" {
 
 // A futex's call may last long, so it keeps the program's stack and signals. The kernel writes to
 // the word only in those of futexes.cc, whose bits are set in the mask. Go makes none of them.
+// Only one signal's action has a hook.
 static_assert(SYS_rt_sigprocmask == 14 && SYS_nanosleep == 35 && SYS_exit == 60 &&
               SYS_futex == 202 && kStacks == 32 && kStackBytes == 1U << 16U &&
-              sizeof(Frame) == 104 && SIG_BLOCK == 0 && SIG_SETMASK == 2 && SIGSYS == 31);
+              sizeof(Frame) == 104 && SIG_BLOCK == 0 && SIG_SETMASK == 2 && SIGSYS == 31 &&
+              SYS_rt_sigaction == 13 && kCancelSignal == 32);
 asm(R"(
   .macro set_signal_mask how, from, to
   mov $\how, %edi
@@ -291,11 +300,15 @@ pagelend_site_call:
   push $0
   mov %rsp, %rbp
   xor %ebx, %ebx
-  cmp $202, %eax
+  cmp $13, %eax
+  jne 4f
+  cmp $32, %edi
+  jne pagelend_site_return
+4:cmp $202, %eax
   jne 1f
   mov $0x39e0, %ecx
   bt %esi, %ecx
-  jnc 3f
+  jnc pagelend_site_return
   and $-16, %rsp
   jmp 2f
 1:set_signal_mask 0, .Lall_but_sigsys(%rip), (%rbp)
@@ -309,10 +322,11 @@ pagelend_site_call:
   fxrstor64 (%rsp)
   mov %rax, %rsp
   test %rbx, %rbx
-  jz 3f
+  jz pagelend_site_return
   movl $0, (%rbx)
   set_signal_mask 2, (%rsp), 0
-3:.irp register, rcx, rcx, rbp, rbx, rax, rdi, rsi, rdx, r10, r8, r9
+pagelend_site_return:
+  .irp register, rcx, rcx, rbp, rbx, rax, rdi, rsi, rdx, r10, r8, r9
   pop %\register
   .endr
   popf
@@ -344,6 +358,26 @@ std::array<const void*, 3> site_targets() {
           reinterpret_cast<void*>(pagelend_site_exit)};
 }
 
+// A signal that has come during a hook is delivered just there, so waiting would not help.
+bool bring_to_program(gregset_t& registers) {
+  const auto address_of = [](auto* place) { return reinterpret_cast<uintptr_t>(place); };
+  const auto place = static_cast<uintptr_t>(registers[REG_RIP]);
+  if (place != address_of(pagelend_site_return))
+    return !stubs.contains(place) &&
+           !Range{address_of(agent_start), address_of(agent_end)}.contains(place);
+  const Frame& frame = *reinterpret_cast<const Frame*>(registers[REG_RSP]);
+  const long* argument = frame.arguments;
+  for (const int name : {REG_RDI, REG_RSI, REG_RDX, REG_R10, REG_R8, REG_R9})
+    registers[name] = *argument++;
+  registers[REG_RAX] = frame.rax;
+  registers[REG_RBX] = frame.rbx;
+  registers[REG_RBP] = frame.rbp;
+  registers[REG_EFL] = frame.flags;
+  registers[REG_RSP] += sizeof frame + kRedZoneBytes;
+  registers[REG_RIP] = static_cast<greg_t>(system_call_of_stub(frame.stub)) + 2 * frame.is_done;
+  return true;
+}
+
 bool reserve_site_stacks() {
   const long pool =
       sys(SYS_mmap, 0, kPoolBytes, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
@@ -359,6 +393,7 @@ size_t site_stack_bytes() { return pagelend_site_stacks != 0 ? kPoolBytes : 0; }
 
 void open_sites(const Sites& sites) {
   awaits_thread_id = sites.sets_thread_id;
+  stubs = sites.stubs;
   has_loader = getauxval(AT_BASE) != 0;
   // Go's race detector needs its usual addresses, and has a C library.
   steers_heap = sites.is_go && !sites.sets_thread_id && uses_arena();

@@ -2,6 +2,8 @@
 
 // What happens when a site of a static program, or of musl, makes a call that has a hook.
 
+#include <ucontext.h>
+
 #include <array>
 #include <cstddef>
 #include <cstdint>
@@ -21,5 +23,10 @@ bool reserve_site_stacks();
 size_t site_stack_bytes();
 /// From now on the sites lead to the hooks.
 void open_sites(const Sites& sites);
+
+/// For the registers of a thread that a signal has interrupted. If its hook was just letting
+/// signals in again, they become those with which it would have got back to its site. False if it
+/// is anywhere else in a stub or the agent.
+bool bring_to_program(gregset_t& registers);
 
 }  // namespace pagelend::agent

@@ -2,10 +2,12 @@
 
 #include <sys/mman.h>
 
+#include <bitset>
 #include <cstring>
 
-#include "agent/base/proc_file.h"
 #include "agent/entering/instructions.h"
+#include "agent/entering/program_file.h"
+#include "agent/entering/reach.h"
 #include "agent/entering/site_calls.h"
 #include "agent/hooks/hooks.h"
 
@@ -42,14 +44,22 @@ namespace {
 constexpr size_t kMostSites = 1024;
 constexpr size_t kBytesForStub = 128;
 
+struct Candidate {
+  /// It is empty if the site is left alone.
+  Code moved() const { return {call - site.movable_bytes, call}; }
+
+  const uint8_t* call = nullptr;
+  Site site;
+};
+
 struct Diversions {
-  void add(Code moved) {
-    if (count < all.size()) all[count] = moved;
+  void add(const Candidate& found) {
+    if (count < all.size()) all[count] = found;
     ++count;
   }
-  std::span<const Code> found() const { return {all.data(), std::min(count, all.size())}; }
+  std::span<Candidate> found() { return {all.data(), std::min(count, all.size())}; }
 
-  std::array<Code, kMostSites> all;
+  std::array<Candidate, kMostSites> all;
   size_t count = 0;
 };
 
@@ -64,33 +74,66 @@ bool is_plainly_unhooked(Code before) {
          (before.last(kJumpBytes).data()[-1] & 0xf0U) != 0x40;
 }
 
-void search_section(Code section, Diversions& diversions, Sites& sites) {
+// The functions that hold the sites mostly tell. musl has no tables for unwinding, so once it is
+// stripped the calls must be followed through the whole program.
+void spare_possible_data(std::span<Candidate> all, const ProgramFile& file, Code section,
+                         uintptr_t address) {
+  const auto end_of = [=](const Candidate& found) {
+    return address + (found.call - section.data());
+  };
+  Reach reach(file, section, address);
+  std::bitset<kMostSites> is_in_function;
+  file.for_each_function([&](Range function) {
+    for (auto found = std::ranges::upper_bound(all, function.start, {}, end_of);
+         found != all.end() && end_of(*found) <= function.end; ++found) {
+      reach.follow_function(function);
+      is_in_function[found - all.begin()] = true;
+    }
+  });
+  if (is_in_function.count() < all.size()) reach.follow_all();
+  for (Candidate& found : all) {
+    if (!reach.has(end_of(found) - found.site.movable_bytes)) found.site.movable_bytes = 0;
+  }
+}
+
+void search_section(const ProgramFile& file, Code section, uintptr_t address,
+                    Diversions& diversions, Sites& sites) {
+  const auto miss = [&](const Candidate& found) {
+    sites.missed.add_call({section.data(), found.call});
+    sites.missed.add_number(found.site.likely_number);
+  };
+  const size_t earlier = diversions.found().size();
   for_each_system_call(section, [&](size_t at) {
     if (is_plainly_unhooked(section.first(at))) return;
     const std::optional<Site> site = site_at(section, at);
     if (!site || (site->number && !is_hooked(*site->number))) return;
-    if (site->movable_bytes == 0) {
-      sites.missed.add_call(section.first(at));
-      return sites.missed.add_number(site->likely_number);
-    }
-    diversions.add(section.first(at).last(site->movable_bytes));
-    sites.is_go |= site->is_gos;
-    sites.has_mmap |= site->number == SYS_mmap;
-    sites.sets_thread_id |= site->number == SYS_set_tid_address;
-    sites.enters_namespaces |= site->number == SYS_unshare || site->number == SYS_setns;
+    const Candidate found{&section[at], *site};
+    site->movable_bytes == 0 ? miss(found) : diversions.add(found);
   });
+  const std::span all = diversions.found().subspan(earlier);
+  if (!all.empty()) spare_possible_data(all, file, section, address);
+  for (const Candidate& found : all) {
+    const Site& site = found.site;
+    if (site.movable_bytes == 0) {
+      miss(found);
+      sites.doubts_c_library |=
+          site.number == SYS_mmap || site.number == SYS_clone || site.number == SYS_fork;
+      sites.may_miss_any_call |= !site.number && site.likely_number == 0;
+      continue;
+    }
+    sites.is_go |= site.is_gos;
+    sites.has_mmap |= site.number == SYS_mmap;
+    sites.sets_thread_id |= site.number == SYS_set_tid_address;
+    sites.enters_namespaces |= site.number == SYS_unshare || site.number == SYS_setns;
+  }
 }
 
 // Older linkers put constants into the same segment, so only the sections tell what is code.
 void search_file(const dl_phdr_info& object, const char* path, Diversions& diversions,
                  Sites& sites) {
-  const ProcFile file(path);
-  Elf64_Ehdr header{};
-  file.read(std::span(&header, 1), 0);
-  for (size_t i = 0; i < header.e_shnum; ++i) {
-    Elf64_Shdr section{};
-    file.read(std::span(reinterpret_cast<char*>(&section), sizeof section),
-              header.e_shoff + i * sizeof section);
+  const ProgramFile file(path);
+  for (size_t i = 0; i < file.sections(); ++i) {
+    const Elf64_Shdr section = file.section(i);
     const auto holds_it = [&](const Elf64_Phdr& part) {
       return part.p_type == PT_LOAD && part.p_flags == (PF_R | PF_X) &&
              part.p_vaddr <= section.sh_addr && section.sh_size <= part.p_filesz &&
@@ -100,7 +143,8 @@ void search_file(const dl_phdr_info& object, const char* path, Diversions& diver
     const auto part = std::ranges::find_if(parts, holds_it);
     if ((section.sh_flags & SHF_EXECINSTR) == 0 || part == parts.end()) continue;
     const uintptr_t start = object.dlpi_addr + section.sh_addr;
-    search_section({reinterpret_cast<const uint8_t*>(start), section.sh_size}, diversions, sites);
+    search_section(file, {reinterpret_cast<const uint8_t*>(start), section.sh_size},
+                   section.sh_addr, diversions, sites);
     const uintptr_t segment = object.dlpi_addr + part->p_vaddr;
     sites.code = {std::min(sites.code.start, round_down(segment, kOsPageBytes)),
                   std::max(sites.code.end, round_up(segment + part->p_filesz, kOsPageBytes))};
@@ -142,28 +186,39 @@ bool write_stub(uint8_t* stub, Code moved) {
 
 }  // namespace
 
+uintptr_t system_call_of_stub(uintptr_t return_address) {
+  // A `lea`, a `jrcxz` and the two jumps.
+  const auto* end = reinterpret_cast<const uint8_t*>(return_address) + 8 + 2 + 2 * kJumpBytes;
+  return address_of(end + value_at<int32_t>({end - kJumpBytes, end}, 1));
+}
+
 const char* divert_sites(const dl_phdr_info& object, const char* path, Sites& sites) {
   Diversions diversions;
   search_file(object, path, diversions, sites);
   const Range code = sites.code;
-  if (code.end == 0) return "its file cannot be read, or has no sections that show its code";
+  if (code.end == 0) return "its file cannot be mapped, or has no sections that show its code";
   // The search has made all of it resident.
   advise(code, MADV_DONTNEED);
+  if (sites.doubts_c_library) {
+    return "it has memory calls that no symbol and no table for unwinding shows to be code";
+  }
   if (diversions.count > kMostSites) return "it makes system calls in too many places";
   const size_t bytes = round_up(diversions.count * kBytesForStub + 1, kOsPageBytes);
   uint8_t* const stubs = map_code_below(code, bytes);
   if (stubs == nullptr) return "there is no room for stubs within reach of its code";
+  sites.stubs = pages_at(address_of(stubs), bytes);
   const auto divert = [&] {
     uint8_t* stub = stubs;
-    for (const Code moved : diversions.found()) {
-      if (write_stub(stub, moved)) write_jump(const_cast<uint8_t*>(moved.data()), stub);
+    for (const Candidate& found : diversions.found()) {
+      const Code moved = found.moved();
+      if (!moved.empty() && write_stub(stub, moved))
+        write_jump(const_cast<uint8_t*>(moved.data()), stub);
       stub += kBytesForStub;
     }
   };
   // One change of protection for each object serves all its sites.
   bool is_done = false;
-  while_writable(pages_at(address_of(stubs), bytes),
-                 [&] { is_done = while_writable(code, divert); });
+  while_writable(sites.stubs, [&] { is_done = while_writable(code, divert); });
   return is_done ? nullptr : kUnchangeable;
 }
 

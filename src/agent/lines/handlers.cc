@@ -2,6 +2,7 @@
 
 #include <bit>
 
+#include "agent/base/signal_action.h"
 #include "agent/base/system.h"
 #include "agent/lines/code_patches.h"
 #include "agent/lines/line_memory.h"
@@ -11,18 +12,9 @@ namespace pagelend::agent {
 namespace {
 
 using lines::Layout;
-using Handler = void (*)(int, siginfo_t*, void*);
 
 [[gnu::tls_model("initial-exec")]] constinit thread_local lines::Scratch scratch{};
 constinit std::array<std::atomic<Handler>, NSIG> programs_handlers{};
-
-/// The kernel's form.
-struct Action {
-  bool operator==(const Action&) const = default;
-
-  Handler handler;
-  uint64_t flags, restorer, mask;
-};
 
 Action exchange_action(int number, const Action* action) {
   Action before{};
@@ -68,8 +60,7 @@ void wrap_handlers(uint64_t signals) {
   for (; signals != 0; signals &= signals - 1) {
     const int number = std::countr_zero(signals) + 1;
     const Action own = exchange_action(number, nullptr);
-    const auto handler = std::bit_cast<sighandler_t>(own.handler);
-    if (handler == SIG_DFL || handler == SIG_IGN || own.handler == run_handler) continue;
+    if (!own.has_handler() || own.handler == run_handler) continue;
     programs_handlers[number] = own.handler;
     const Action wrapped{run_handler, own.flags, own.restorer, own.mask};
     // SA_RESETHAND may have taken effect in between.

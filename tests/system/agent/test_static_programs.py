@@ -292,10 +292,77 @@ int main() {
 """
 
 
-def test_a_cancelled_thread_runs_its_destructors(cluster, work):
-    run([*COMPILERS["C++"], "-O1", "-", "-o", work / "job"], input=CANCELLED, check=True)
+# Most signals come during a hook. The others meet the stub of a call that has none.
+CANCELLED_ANYWHERE = """
+#include <pthread.h>
+#include <sys/mman.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+#include <atomic>
+std::atomic<int> begun, ended;
+struct Counted { ~Counted() { ++ended; } };
+extern "C" long call(long, long, long, long) noexcept(false) asm("syscall");
+[[gnu::noipa]] void repeat(long number) {
+  pthread_setcanceltype(PTHREAD_CANCEL_ASYNCHRONOUS, 0);
+  for (++begun;;) call(number, 0, 0, MADV_NORMAL);
+}
+void* work(void* number) {
+  const Counted counted;
+  return repeat((long)number), nullptr;
+}
+int main() {
+  const long numbers[] = {SYS_madvise, SYS_getppid};
+  for (pthread_t thread; begun < 400 && begun == ended; pthread_join(thread, 0)) {
+    for (pthread_create(&thread, 0, work, (void*)numbers[begun % 2]); begun == ended;) usleep(20);
+    pthread_cancel(thread);
+  }
+  return begun != ended;
+}
+"""
+
+
+@pytest.mark.parametrize("source", [CANCELLED, CANCELLED_ANYWHERE], ids=["waiting", "anywhere"])
+def test_a_cancelled_thread_runs_its_destructors(cluster, work, source):
+    run([*COMPILERS["C++"], "-O1", "-", "-o", work / "job"], input=source, check=True)
     done, report = run_job(cluster, work, [work / "job"])
     assert (done.returncode, done.stderr, report["processes"]) == (0, "", 1)
+
+
+# Each copy of another program's code lies where control could seem to get.
+WITH_DATA = r"""
+#include <stdio.h>
+#include <string.h>
+#include <sys/mman.h>
+#define DATA(name) ".rept 400; nop; .endr;" #name ": mov $11, %eax; syscall; ret;"
+extern const char apart[], behind[], skipped[], passed[];
+asm(".text; ret;" DATA(apart));
+asm(".text; fail: .cfi_startproc; call abort; .cfi_endproc;" DATA(behind));
+int main(void) {
+  asm volatile("jmp 1f;" DATA(skipped) "1:");
+  asm volatile("sub $128, %rsp; call 1f;" DATA(passed) "1: pop %r11; add $128, %rsp");
+  const char* all[] = {apart, behind, skipped, passed};
+  for (int i = 0; i < 4; ++i) printf("%d", !memcmp(all[i], "\xb8\x0b\0\0\0\x0f\x05", 7));
+  // Only a hook puts it into the arena.
+  const void* large = mmap(0, 1 << 20, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  printf(" %lx", (long)large >> 44);
+}
+"""
+
+
+@pytest.mark.parametrize("kind", ["pie", "one segment", "musl"])
+@pytest.mark.parametrize("options", [[], ["-s"]], ids=["with symbols", "stripped"])
+def test_data_that_looks_like_a_call_is_not_changed(cluster, work, kind, options):
+    run([*COMPILERS[kind], *options, "-", "-o", work / "job"], input=WITH_DATA, check=True)
+    done, _ = run_job(cluster, work, [work / "job"])
+    assert (done.returncode, done.stdout, done.stderr) == (0, "1111 4", "")
+
+
+def test_one_whose_calls_may_all_be_data_is_named(cluster, work):
+    bare = ["-s", "-fno-asynchronous-unwind-tables", "-", "-o", work / "job"]
+    run([*COMPILERS["musl"], *bare], input=WITH_DATA, check=True)
+    done, report = run_job(cluster, work, [work / "job"])
+    assert (done.returncode, done.stdout) == (0, "1111 7")
+    assert "no table for unwinding shows to be code" in report["notes"][0]
 
 
 def test_its_own_filter_can_trap_a_hooked_call(cluster, work):

@@ -1,0 +1,130 @@
+#include "agent/entering/program_file.h"
+
+#include <fcntl.h>
+#include <sys/mman.h>
+
+namespace pagelend::agent {
+namespace {
+
+Code from(Code bytes, size_t offset) { return bytes.subspan(std::min(offset, bytes.size())); }
+
+std::string_view text_at(Code bytes, size_t offset) {
+  const Code rest = from(bytes, offset);
+  return {reinterpret_cast<const char*>(rest.data()),
+          static_cast<size_t>(std::ranges::find(rest, 0) - rest.begin())};
+}
+
+// Whether the frames that share this record give their starts as distances of four bytes, as every
+// compiler has them do. Its letters are followed by three numbers, a length, and what each letter
+// stands for.
+bool gives_distances(Code common) {
+  constexpr size_t kLettersAt = 9;
+  constexpr uint8_t kDistanceOfFourBytes = 0x1b;
+  const std::string_view letters = text_at(common, kLettersAt);
+  const size_t length_at = kLettersAt + letters.size() + 4;
+  return letters.starts_with('z') && letters.ends_with('R') &&
+         value_at<uint8_t>(common, length_at + value_at<uint8_t>(common, length_at)) ==
+             kDistanceOfFourBytes;
+}
+
+}  // namespace
+
+ProgramFile::ProgramFile(const char* path) {
+  const long file = sys(SYS_open, path, O_RDONLY | O_CLOEXEC);
+  const long size = sys(SYS_lseek, file, 0, SEEK_END);
+  const long start = sys(SYS_mmap, 0, size, PROT_READ, MAP_PRIVATE, file, 0);
+  sys(SYS_close, file);
+  if (!failed(start)) bytes_ = {reinterpret_cast<const uint8_t*>(start), static_cast<size_t>(size)};
+  header_ = value_at<Elf64_Ehdr>(bytes_, 0);
+}
+
+ProgramFile::~ProgramFile() { sys(SYS_munmap, bytes_.data(), bytes_.size()); }
+
+Elf64_Shdr ProgramFile::section(size_t index) const {
+  return value_at<Elf64_Shdr>(bytes_, header_.e_shoff + index * sizeof(Elf64_Shdr));
+}
+
+Code ProgramFile::content_of(const Elf64_Shdr& section) const {
+  const Code rest = from(bytes_, section.sh_offset);
+  return section.sh_type != SHT_NOBITS && section.sh_size <= rest.size()
+             ? rest.first(section.sh_size)
+             : Code();
+}
+
+Code ProgramFile::constants_at(uintptr_t address) const {
+  for (size_t index = 0; index < sections(); ++index) {
+    const Elf64_Shdr each = section(index);
+    if ((each.sh_flags & (SHF_ALLOC | SHF_WRITE | SHF_EXECINSTR)) == SHF_ALLOC &&
+        address - each.sh_addr < each.sh_size) {
+      return from(content_of(each), address - each.sh_addr);
+    }
+  }
+  return {};
+}
+
+Elf64_Shdr ProgramFile::section_named(std::string_view name) const {
+  const Code names = content_of(section(header_.e_shstrndx));
+  for (size_t index = 0; index < sections(); ++index) {
+    if (text_at(names, section(index).sh_name) == name) return section(index);
+  }
+  return {};
+}
+
+void ProgramFile::visit_functions(Visitor visit) const {
+  visit(header_.e_entry, 0);
+  visit_frames(visit);
+  visit_functions_of_go(visit);
+  for (const char* name : {".symtab", ".dynsym"}) {
+    const Code symbols = content_of(section_named(name));
+    for (size_t at = 0; at < symbols.size(); at += sizeof(Elf64_Sym)) {
+      const auto symbol = value_at<Elf64_Sym>(symbols, at);
+      if (ELF64_ST_TYPE(symbol.st_info) == STT_FUNC) visit(symbol.st_value, symbol.st_size);
+    }
+  }
+}
+
+void ProgramFile::visit_frames(Visitor visit) const {
+  struct Frame {
+    uint32_t bytes_that_follow;
+    /// From this field back to the record that it shares with others, in which it is 0.
+    uint32_t to_common;
+    int32_t to_start;
+    uint32_t bytes;
+  };
+  const Elf64_Shdr table = section_named(".eh_frame");
+  const Code records = content_of(table);
+  for (size_t at = 0; at < records.size();) {
+    const auto frame = value_at<Frame>(records, at);
+    if (frame.bytes_that_follow == 0) return;
+    if (frame.to_common != 0 &&
+        gives_distances(from(records, at + offsetof(Frame, to_common) - frame.to_common))) {
+      visit(table.sh_addr + at + offsetof(Frame, to_start) + frame.to_start, frame.bytes);
+    }
+    at += sizeof frame.bytes_that_follow + frame.bytes_that_follow;
+  }
+}
+
+// The table has had this form since Go 1.18. From 1.26 on, the start of the code is not in it.
+void ProgramFile::visit_functions_of_go(Visitor visit) const {
+  constexpr uint32_t kMagicOf118 = 0xfffffff0;
+  constexpr uint32_t kMagicOf120 = 0xfffffff1;
+  constexpr size_t kCountAt = 8;
+  constexpr size_t kStartAt = 24;
+  constexpr size_t kListAt = 64;
+  constexpr size_t kStartInModuleAt = 176;
+  constexpr size_t kEntryBytes = 8;
+  const Code table = content_of(section_named(".gopclntab"));
+  const auto magic = value_at<uint32_t>(table, 0);
+  auto start = value_at<uintptr_t>(table, kStartAt);
+  if (start == 0)
+    start = value_at<uintptr_t>(content_of(section_named(".go.module")), kStartInModuleAt);
+  if (start == 0 || (magic != kMagicOf118 && magic != kMagicOf120)) return;
+  const Code list = from(table, value_at<size_t>(table, kListAt));
+  const size_t count = std::min(value_at<size_t>(table, kCountAt), list.size() / kEntryBytes);
+  for (size_t at = 0; at < count * kEntryBytes; at += kEntryBytes) {
+    const auto offset = value_at<uint32_t>(list, at);
+    visit(start + offset, value_at<uint32_t>(list, at + kEntryBytes) - offset);
+  }
+}
+
+}  // namespace pagelend::agent
