@@ -119,7 +119,8 @@ struct Daemon {
                          node.volumes.set_seeds(node.config.addresses());
                        },
                        [this](const Address& address) {
-                         return address != node.config.address() &&
+                         // A local cluster's names are none that a name server should know.
+                         return !node.config.injected && address != node.config.address() &&
                                 std::ranges::count(node.cache.epochs.members(), address,
                                                    &Peer::address) == 0;
                        }};

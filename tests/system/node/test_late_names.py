@@ -164,3 +164,16 @@ def test_a_node_serves_and_shows_its_status_while_look_ups_hang(make_site):
 
         wait_for(lambda: output("run", "--", "echo"), "the node to take a job", 60)
         wait_for(lambda: json.loads(output("status", "--json"))["nodes"][-1]["up"], "its status")
+
+
+def test_a_local_cluster_looks_up_no_names(start_cluster, work):
+    """A site may have machines that are called as its nodes are."""
+    cluster = start_cluster(2, epoch="500ms")
+    cluster.kill(0, 1)
+    (work / "hosts").write_text("127.0.0.2 node1\n")
+    with_hosts = ["unshare", "-m", "sh", "-c", 'mount --bind "$0" /etc/hosts && exec "$@"']
+    restart = [cluster.program, "cluster", "restart", "--dir", cluster.dir, "0"]
+    subprocess.run([*with_hosts, work / "hosts", *restart], check=True)
+    # A site's node looks its absent members up after a second.
+    wait_for(lambda: cluster.nodes()[0].get("epochs", {}).get("plans", 0) > 6, "some epochs")
+    assert "more names resolve" not in cluster.log(0)
