@@ -31,6 +31,12 @@ inline std::string_view sizing_advice(std::span<const char* const> arguments,
     return "Java limits its heap by the machine's or the cgroup's memory: give it -XmxSIZE, or put "
            "that in JAVA_TOOL_OPTIONS, to use lent memory";
   }
+  if (name_at(0).starts_with("perl") && name_at(1) == "canu") {
+    const auto sets_most = [](std::string_view word) { return word.starts_with("maxMemory="); };
+    if (std::ranges::any_of(arguments, sets_most)) return {};
+    return "Canu limits itself to the machine's memory: give it maxMemory=GIGABYTES to use lent "
+           "memory";
+  }
   const auto sets_memory = [](std::string_view word) {
     return word == "-m" || word.starts_with("--memory");
   };

@@ -14,8 +14,7 @@ void JobFacts::describe(std::string_view text) {
 }
 
 double JobFacts::waiting_share() const {
-  const auto waited = static_cast<double>(wait_us);
-  return waited > 0 ? waited / (waited + static_cast<double>(cpu_us)) : 0;
+  return std::min(static_cast<double>(lost_us) / std::max(static_cast<double>(wall_us), 1.0), 1.0);
 }
 
 // A node's whole list must fit one message.

@@ -2,6 +2,7 @@
 
 #include <sys/types.h>
 
+#include "admin/bound.h"
 #include "admin/protocol.h"
 
 namespace pagelend {
@@ -31,13 +32,17 @@ struct JobFacts {
   uint64_t first_reads = 0;
   /// Whether it has read a large file from disk that a seal would let nodes share.
   bool wants_seal = false;
-  /// The rest is not in its JSON. These are the highest of touched_bytes and lent_bytes.
+  /// The time that it would have saved so far if it had fitted, as its report's `lost_s`.
+  uint64_t lost_us = 0;
+  /// In the last few seconds.
+  Bound bound_by = Bound::nothing;
+  /// These are the highest of touched_bytes and lent_bytes. The second and all that follows is not
+  /// in its JSON.
   uint64_t peak_bytes = 0;
   uint64_t borrowed_bytes = 0;
   /// The same, for all steps of its Slurm job.
   uint64_t slurm_peak_bytes = 0;
   uint64_t slurm_borrowed_bytes = 0;
-  uint64_t lost_us = 0;
   bool has_overflowed = false;
   /// Whether it has waited in Slurm's queue for its memory.
   bool is_licensed = false;
@@ -47,7 +52,7 @@ struct JobFacts {
   /// Takes what `pagelend run` has said of its job: the Slurm id, a newline and the command.
   void describe(std::string_view text);
   std::string slurm_job() const { return slurm_id.substr(0, slurm_id.find('.')); }
-  /// The part of its threads' time that went on waiting for pages instead of computing.
+  /// The part of its time that it has lost.
   double waiting_share() const;
   /// Its JSON, with the start of the advice if it has any.
   Json with_advice() const;
@@ -56,9 +61,10 @@ struct JobFacts {
 };
 
 // NOLINTNEXTLINE(*-identifier-length)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(JobFacts, pid, uid, command, slurm_id, way, wall_us, cpu_us,
-                                   wait_us, resident_bytes, touched_bytes, lent_bytes,
-                                   remote_faults, disk_faults, first_reads, wants_seal)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(JobFacts, pid, uid, command, slurm_id, way, wall_us,
+                                                cpu_us, wait_us, resident_bytes, touched_bytes,
+                                                lent_bytes, remote_faults, disk_faults, first_reads,
+                                                wants_seal, lost_us, bound_by, peak_bytes)
 
 /// What other users see of a command: its program's name, without the folder.
 std::string public_part_of(std::string_view command);

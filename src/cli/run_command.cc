@@ -211,7 +211,8 @@ int run(const RunOptions& options, bool& has_started) {
   for (const std::string& note : ending.notes) report["notes"].push_back(note);
   write_report(report, ending, file);
   const bool has_fitted =
-      report.value("peak_touched_bytes", 0.0) <= report.value("peak_resident_bytes", 0.0);
+      report.value("peak_touched_bytes", 0.0) <= report.value("peak_resident_bytes", 0.0) &&
+      report.value("lost_s", 0.0) == 0;
   if (options.is_slurm_task && (!has_fitted || !ending.failure.empty()))
     slurm.keep_report(to_text(report));
   if (!ending.failure.empty()) slurm.requeue();

@@ -147,25 +147,56 @@ std::vector<pid_t> Job::pids() const {
   return pids;
 }
 
+void Job::count_programs() {
+  std::vector<ProgramCosts::Sample> samples;
+  for (const auto& [number, process] : processes_) {
+    if (process->pid() != 0) samples.push_back(process->take_sample());
+  }
+  costs_.add(samples, parts_.status.distinct_pages().now);
+}
+
 Timeline::Phase Job::progress() {
+  count_programs();
   const PagingCounters& counters = parts_.status.counters();
   std::vector<pid_t> timed = pids();
   timed.resize(std::min(timed.size(), kMostTimed));
   const Duration computed = user_cpu_.total(timed);
   const auto seconds = [](Duration time) { return std::chrono::duration<double>(time).count(); };
   const auto real = [](uint64_t number) { return static_cast<double>(number); };
+  const double page_seconds = 8 * kPageBytes / node_.link_speed;
+  const PagingCounters& on_node = node_.counters.paging;
   return {
       .wall = seconds(node_.loop.timers().now() - history_.started()),
       .computed = seconds(computed),
-      .waited = seconds(counters.waits.sum()),
+      .waited = seconds(counters.all_waits()),
       .in_kernel = seconds(any_cpu_.total(timed) - computed),
+      .slow_reads = seconds(counters.slow_reads),
+      .writing = seconds(node_.disk.counters().writing),
+      .receiving = real(on_node.remote - on_node.lines) * page_seconds,
+      .sending = real(node_.cache.owner.counters().pushed) * page_seconds,
       .pages = real(counters.remote + counters.disk) - real(counters.first_reads + counters.lines),
       .lines = real(counters.lines),
       .first_reads = real(counters.first_reads),
+      .written = real(parts_.scratch.counters().stored_pages),
       .refaults = parts_.status.refaults.count(),
       .depths = parts_.status.refaults.depths(),
       .touched = real(parts_.status.touched_pages() * kPageBytes),
-      .resident = real(parts_.quota.held() * kPageBytes)};
+      .resident = real(parts_.quota.held() * kPageBytes),
+      .shortage = shortage(),
+      .wants_index = files_.has_overflowed()};
+}
+
+// More of its own allowance is of no use without the site's, and neither is without idle memory.
+Bound Job::shortage() const {
+  const size_t touched = parts_.status.touched_pages();
+  const size_t at_hand = parts_.quota.held() + parts_.allowance.used;
+  if (node_.cache.epochs.totals().free < (touched - std::min(touched, at_hand)) / 2)
+    return Bound::idle_memory;
+  Bound cap = Bound::nothing;
+  for (const Allowance* each = &parts_.allowance; each != nullptr; each = each->outer.get()) {
+    if (each->is_tight()) cap = each->is_sites ? Bound::max_borrow : Bound::borrow;
+  }
+  return cap;
 }
 
 const JobFacts& Job::facts() {
@@ -174,12 +205,13 @@ const JobFacts& Job::facts() {
     next_cpu_look_ = now + 1s;
     facts_.cpu_us = cpu_.total(pids()) / 1us;
     parts_.imports.note_unsealed();
+    timeline_.update();
   }
   const JobStatus& status = parts_.status;
   facts_.wall_us = (now - history_.started()) / 1us;
   facts_.wait_us = status.counters().waits.sum() / 1us;
   facts_.resident_bytes = parts_.quota.held() * kPageBytes;
-  facts_.touched_bytes = std::max(status.touched_pages() * kPageBytes, facts_.resident_bytes);
+  facts_.touched_bytes = std::max(status.distinct_pages().now * kPageBytes, facts_.resident_bytes);
   facts_.lent_bytes = (parts_.scratch.pages().lent_pages() + files_.lent_pages()) * kPageBytes;
   facts_.remote_faults = status.counters().remote;
   facts_.disk_faults = status.counters().disk;
@@ -192,8 +224,9 @@ const JobFacts& Job::facts() {
   facts_.slurm_borrowed_bytes =
       std::max(allowance.peak, allowance.outer ? allowance.outer->peak : 0) * kPageBytes;
   facts_.lost_us = timeline_.lost() / 1us;
-  facts_.has_overflowed =
-      history_.peaks().touched_pages > history_.peaks().resident_pages || allowance.peak > 0;
+  facts_.bound_by = timeline_.bound();
+  facts_.has_overflowed = history_.peaks().touched_pages > history_.peaks().resident_pages ||
+                          allowance.peak > 0 || facts_.lost_us > 0;
   facts_.advice = parts_.programs.advice();
   return facts_;
 }
@@ -350,9 +383,11 @@ void Job::finish_if_due() {
 void Job::send_report() {
   if (std::exchange(reported_, true)) return;
   parts_.imports.note_unsealed();
-  nlohmann::json report = report_of(parts_, history_.peaks());
   timeline_.update();
+  nlohmann::json report = report_of(parts_, history_.peaks());
+  report["bound_by"] = timeline_.chief_bound();
   report["lost_s"] = timeline_.lost() / 1.0s;
+  report["largest_programs"] = costs_.report();
   report["forecast"] = timeline_.forecast();
   report["processes"] = record_->processes_started;
   report["processes_with_lanes"] = processes_with_lanes_;
@@ -404,6 +439,7 @@ void Job::reap() {
   for (const uint64_t number : std::exchange(ended_, {})) {
     bool has_lanes = false;
     if (const auto ended = processes_.extract(number)) {
+      if (ended.mapped()->pid() != 0) costs_.add({{ended.mapped()->take_sample()}}, 0);
       has_lanes = ended.mapped()->has_lanes();
       ended.mapped()->note_core();
       held_userfaults_.let_go(ended.mapped()->userfault_fd());

@@ -89,6 +89,8 @@ class Job final : Process::Family {
   void on_runner(Parcel* parcel);
   std::vector<pid_t> pids() const;
   Timeline::Phase progress();
+  Bound shortage() const;
+  void count_programs();
   void heed_entered_cgroups();
   void finish_if_due();
   void send_report();
@@ -127,6 +129,7 @@ class Job final : Process::Family {
   CpuMeter any_cpu_;
   CpuMeter user_cpu_{CpuMeter::Mode::user};
   Time next_cpu_look_{};
+  ProgramCosts costs_;
   Timeline timeline_{node_.loop.timers(), [this] { return progress(); }};
   std::string failure_;
   /// The keeper waits for the report.

@@ -50,7 +50,7 @@ kept::History::Peaks JobHistory::peaks() const {
   const kept::History::Peaks& before = record_->peaks;
   return {.limit_pages = std::max(before.limit_pages, job_.quota.highest_limit()),
           .resident_pages = std::max(before.resident_pages, job_.quota.peak()),
-          .touched_pages = std::max(before.touched_pages, job_.status.peak_touched_pages()),
+          .touched_pages = std::max(before.touched_pages, job_.status.distinct_pages().peak),
           .excess_pages = std::max(
               {size_t{before.excess_pages}, job_.quota.peak_excess(), job_.unpaged.peak_excess()}),
           .unpaged_bytes = std::max(before.unpaged_bytes, job_.unpaged.peak_bytes())};

@@ -48,6 +48,8 @@ struct NodeParts {
   Rivals rivals{loop.timers(), disk, cache.memory.limit()};
   ahead::ScoutPool scouts = ahead::ScoutPool(loop, cache.memory, cache.resident);
   PagerCounters counters;
+  /// In bits a second.
+  double link_speed = 10e9;
   Patches::Pool patches{[this](ptrdiff_t pages) { cache.resident.add_fixed(pages); }};
   /// Charged pages of processes that cannot evict at present.
   FixedPages parked_pages{cache.resident};

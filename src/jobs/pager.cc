@@ -114,6 +114,7 @@ class Pager::Lobby {
 
   const PagerCounters& counters() const { return node_.counters; }
   pager::Rivals& rivals() { return node_.rivals; }
+  void set_link_speed(double bits_a_second) { node_.link_speed = bits_a_second; }
   void set_shard_ports(ShardPorts& ports) { node_.shard_ports = &ports; }
   pager::Allocations& allocations() { return allocations_; }
   void set_userfaultfd_group(gid_t group) { userfaultfd_group_ = group; }
@@ -432,6 +433,8 @@ void Pager::set_default_borrow(uint64_t bytes) {
 void Pager::set_max_borrow(uint64_t bytes) {
   lobby_->allocations().max_borrow_pages = bytes / kPageBytes;
 }
+
+void Pager::set_link_speed(double bits_a_second) { lobby_->set_link_speed(bits_a_second); }
 
 void Pager::set_shard_ports(ShardPorts& ports) { lobby_->set_shard_ports(ports); }
 

@@ -27,6 +27,8 @@ class Pager {
 
   /// As Config::full_disk_wait.
   void set_full_disk_wait(Duration wait);
+  /// It only explains jobs' waits.
+  void set_link_speed(double bits_a_second);
   /// As Config::borrow_bytes.
   void set_default_borrow(uint64_t bytes);
   /// As Config::max_borrow_bytes.

@@ -18,6 +18,7 @@
 #include "jobs/process_forks.h"
 #include "jobs/process_lanes.h"
 #include "jobs/process_life.h"
+#include "jobs/program_costs.h"
 
 namespace pagelend::pager {
 
@@ -68,6 +69,9 @@ class Process final : Paging::Listener, AgentLink::Listener {
   Loader& loader() { return paging_.loader(); }
   bool is_dead() const { return userfault_.is_dead(); }
   ProcessOptions& options() { return options_; }
+  ProgramCosts::Sample take_sample() {
+    return {name_, space_.residency().touched(), std::exchange(space_.waited, {})};
+  }
   ProcessFiles& files() { return files_; }
 
   /// Begins to read its userfaultfd.
@@ -157,6 +161,8 @@ class Process final : Paging::Listener, AgentLink::Listener {
   BlockingCalls blocking_;
   JobStatus& status_;
   uint64_t number_;
+  /// As the kernel had it when the process was attached, so a script has its own.
+  std::string name_;
   Time known_since_ = Time::clock::now();
   /// A copy of its latch's userfaultfd once it has been killed, for the blocking pool to close
   /// last.

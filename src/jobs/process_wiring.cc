@@ -1,6 +1,8 @@
 // Gives each part of a process what it needs of its node and its job. Nothing here decides
 // anything.
 
+#include <fstream>
+
 #include "jobs/cores.h"
 #include "jobs/job_parts.h"
 #include "jobs/node_parts.h"
@@ -61,6 +63,7 @@ Process::Process(NodeParts& node, JobParts& job, uint64_t number, Userfault user
 void Process::attach(NodeParts& node, JobParts& job, std::unique_ptr<Channel> channel,
                      const kept::Found<kept::Agent>* earlier) {
   calls_.pid = channel->peer().pid;
+  std::getline(std::ifstream(fmt::format("/proc/{}/comm", calls_.pid)), name_);
   if (const uid_t user = job.blocking.user(); channel->process().user() != user) {
     const auto pass = [process = channel->process(), user]() mutable {
       process.pass_to(user);

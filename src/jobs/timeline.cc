@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 #include <nlohmann/json.hpp>
+#include <ranges>
 
 namespace pagelend::pager {
 namespace {
@@ -12,9 +13,10 @@ using Phase = Timeline::Phase;
 constexpr size_t kMostPhases = 48;
 constexpr Duration kShortestPhase = 250ms;
 constexpr Duration kLongestBetweenLooks = 5s;
-constexpr std::array kSums{&Phase::wall,        &Phase::computed, &Phase::waited,
-                           &Phase::in_kernel,   &Phase::pages,    &Phase::lines,
-                           &Phase::first_reads, &Phase::refaults, &Phase::depths};
+constexpr std::array kSums{
+    &Phase::wall,    &Phase::computed,    &Phase::waited,   &Phase::in_kernel, &Phase::pages,
+    &Phase::lines,   &Phase::first_reads, &Phase::refaults, &Phase::depths,    &Phase::slow_reads,
+    &Phase::writing, &Phase::receiving,   &Phase::sending,  &Phase::written};
 /// What a line and a first read cost, against a page from a lender.
 constexpr double kLineCost = 1.0 / 16;
 constexpr double kFirstReadCost = 4;
@@ -77,6 +79,7 @@ void Timeline::update() {
     phase.touched = before.touched;
     phase.resident = before.resident;
   }
+  judge(phase, lost_in(phase, away(before)));
   phases_.push_back(phase);
   if (phases_.size() > kMostPhases) {
     auto first = phases_.begin();
@@ -89,6 +92,32 @@ void Timeline::update() {
   }
   const auto part = std::chrono::duration_cast<Duration>(1.0s * seen_.wall / kMostPhases);
   update_.start_in(std::clamp(part, kShortestPhase, kLongestBetweenLooks));
+}
+
+void Timeline::judge(const Phase& latest, double lost) {
+  constexpr double kFadeSeconds = 3;
+  const double kept = std::exp(-latest.wall / kFadeSeconds);
+  for (const auto sum : kSums) lately_.*sum = lately_.*sum * kept + latest.*sum;
+  lost_lately_ = lost_lately_ * kept + lost;
+  if (lately_.wall <= 0) return;
+  const double moved = lately_.pages + lately_.lines + lately_.written;
+  bound_ = what_binds({.lost = lost_lately_ / lately_.wall,
+                       .computing = lately_.computed / lately_.wall,
+                       .writing = lately_.writing / lately_.wall,
+                       .link = std::max(lately_.receiving, lately_.sending) / lately_.wall,
+                       .waiting = lately_.waited / lately_.wall,
+                       .waiting_for_disk = lately_.slow_reads / lately_.wall,
+                       .written = lately_.written / std::max(moved, 1.0),
+                       .shortage = latest.shortage,
+                       .wants_index = latest.wants_index});
+  if (bound_ != Bound::nothing) bound_for_[bound_] += latest.wall;
+}
+
+Bound Timeline::chief_bound() const {
+  const auto seconds = bound_for_ | std::views::values;
+  if (std::accumulate(seconds.begin(), seconds.end(), 0.0) <= kNotableLoss * seen_.wall)
+    return Bound::nothing;
+  return std::ranges::max_element(seconds).base()->first;
 }
 
 Duration Timeline::lost() const {

@@ -1,9 +1,10 @@
 #pragma once
 
 #include <functional>
-#include <nlohmann/json_fwd.hpp>
+#include <map>
 #include <vector>
 
+#include "admin/bound.h"
 #include "core/base/timers.h"
 
 namespace pagelend::pager {
@@ -13,21 +14,30 @@ namespace pagelend::pager {
 class Timeline {
  public:
   struct Phase {
-    /// In seconds. The last three are of all threads together.
+    /// In seconds. The last four are of all threads together.
     double wall = 0;
     double computed = 0;
     double waited = 0;
     double in_kernel = 0;
+    double slow_reads = 0;
+    /// The seconds for which the node's disk has written, and its link was busy each way.
+    double writing = 0;
+    double receiving = 0;
+    double sending = 0;
     /// Pages and lines that came from lenders or the disk again, and pages for the first time.
     double pages = 0;
     double lines = 0;
     double first_reads = 0;
+    double written = 0;
     /// As in Refaults.
     double refaults = 0;
     double depths = 0;
     /// In bytes.
     double touched = 0;
     double resident = 0;
+    /// As in Symptoms.
+    Bound shortage = Bound::nothing;
+    bool wants_index = false;
   };
 
   /// `look` gives the job's times and counts so far, and its present sizes.
@@ -37,13 +47,23 @@ class Timeline {
   void update();
   /// The time that the job would have saved so far if it had fitted.
   Duration lost() const;
+  /// What binds it now, and what has for longest, if it was bound for a notable part of its run.
+  Bound bound() const { return bound_; }
+  Bound chief_bound() const;
   /// The report's `forecast`.
   nlohmann::json forecast() const;
 
  private:
+  void judge(const Phase& latest, double lost);
+
   std::function<Phase()> look_;
   Phase seen_;
   std::vector<Phase> phases_;
+  /// Sums in which the past fades.
+  Phase lately_;
+  double lost_lately_ = 0;
+  Bound bound_ = Bound::nothing;
+  std::map<Bound, double> bound_for_;
   Timer update_;
 };
 

@@ -6,7 +6,6 @@
 
 #include "abi/say.h"
 #include "admin/client.h"
-#include "os/units.h"
 
 namespace pagelend {
 namespace {
@@ -15,31 +14,8 @@ namespace {
 constexpr Duration kInterval = 10s;
 /// Signals for the job wait this long if the daemon is silent.
 constexpr Duration kAnswerTimeout = 200ms;
-/// A disk read takes as long as this many fetches from a lender.
-constexpr uint64_t kDiskCost = 40;
-
-JobFacts growth(const JobFacts& before, JobFacts now) {
-  for (const auto counter :
-       {&JobFacts::wall_us, &JobFacts::cpu_us, &JobFacts::wait_us, &JobFacts::remote_faults,
-        &JobFacts::disk_faults, &JobFacts::first_reads}) {
-    now.*counter -= std::min(now.*counter, before.*counter);
-  }
-  return now;
-}
-
-/// Empty if the job only waits for files that nobody had read, as a plain run would.
-std::string remedy(const JobFacts& job) {
-  const uint64_t rereads = job.disk_faults - std::min(job.disk_faults, job.first_reads);
-  const bool waits_for_disk = job.disk_faults * kDiskCost > job.remote_faults;
-  const std::string seal = "'pagelend seal' would help: it uses a large file that has no seal";
-  if (waits_for_disk && job.first_reads > rereads) return job.wants_seal ? seal : "";
-  return fmt::format("{}More memory would help{}: it has {} of the {} that it uses{}",
-                     waits_for_disk ? "Many come from disk: unless that is quicker than the "
-                                      "network, more idle nodes would help. "
-                                    : "",
-                     waits_for_disk ? " too" : "", format_size(job.resident_bytes),
-                     format_size(job.touched_bytes), job.wants_seal ? ". " + seal : "");
-}
+/// A job crawls if it loses this part of an interval, and so takes four times as long.
+constexpr double kCrawling = 0.75;
 
 }  // namespace
 
@@ -60,11 +36,11 @@ void WaitAdvice::look_if_due() {
   const Json answer = admin_call_all({{run_dir_, kOwnJobVerb}}, kAnswerTimeout)[0].result;
   if (!answer.is_object()) return;
   const JobFacts now = answer;
-  const JobFacts lately = growth(std::exchange(before_, now), now);
-  // A job that sleeps has next to no CPU time, so its few waits must not count as most of it.
-  if (lately.waiting_share() <= 0.5 || 4 * lately.wait_us < lately.wall_us) return;
-  std::string help = remedy(lately);
-  if (help.empty()) return;
+  const JobFacts before = std::exchange(before_, now);
+  const JobFacts lately{.wall_us = now.wall_us - before.wall_us,
+                        .lost_us = now.lost_us - std::min(now.lost_us, before.lost_us)};
+  if (lately.waiting_share() < kCrawling || now.bound_by == Bound::nothing) return;
+  std::string help = remedy_for(now.bound_by, now.peak_bytes, now.resident_bytes);
   for (const std::string sentence : answer.value("advice", Json::array()))
     help += ". " + printable(sentence);
   is_over_ = true;

@@ -61,30 +61,22 @@ std::string curve_lines(const nlohmann::json& curve) {
   return lines + '\n';
 }
 
-std::string remedies(const nlohmann::json& report) {
-  const double wall = report.at("wall_s");
-  if (report.value("lost_s", 0.0) < wall / 4) return {};
-  const auto figure = [&](const char* pointer) {
-    return report.value(nlohmann::json::json_pointer(pointer), 0.0);
-  };
-  const double away = figure("/peak_touched_bytes") - figure("/peak_resident_bytes");
-  const nlohmann::json limit = report.value("borrow_limit_bytes", nlohmann::json());
-  if (limit.is_number() && limit < away) {
-    return fmt::format(
-        "It was allowed to borrow {}, so the rest came from disk. Ask for --borrow={:.0f}M.\n",
-        format_size(limit), std::ceil(away * 1.125 / (1U << 20U)));
+std::string program_lines(const nlohmann::json& programs) {
+  if (programs.size() < 2) return {};
+  constexpr auto kRow = "{:<16} {:>10} {:>15}\n";
+  std::string lines = fmt::format(kRow, "PROGRAM", "PEAK", "THREADS' WAITS");
+  for (const nlohmann::json& program : programs) {
+    lines += fmt::format(kRow, printable(program.at("name")), format_size(program.at("peak_bytes")),
+                         clock_text(program.at("wait_s")));
   }
-  if (figure("/faults/disk") - figure("/first_reads") > figure("/faults/remote") / 40)
-    return "Many pages came from disk. Unless that is quicker than the network, more idle nodes "
-           "would help.\n";
-  // A node overlaps far more waits than this.
-  constexpr double kFewWaits = 8;
-  const double waiting = figure("/wait_us/total") / 1e6 / wall;
-  if (waiting >= kFewWaits || waiting * wall < figure("/lost_s") / 4) return {};
-  return fmt::format(
-      "On average {:.1f} of its threads waited for a page. Waits overlap, so more threads would "
-      "help, even more than it has cores.\n",
-      waiting);
+  return '\n' + lines;
+}
+
+std::string remedy_line(const nlohmann::json& report, std::string_view prefix = {}) {
+  const std::string remedy = remedy_for(report.value("bound_by", Bound::nothing),
+                                        report.value("peak_touched_bytes", uint64_t{0}),
+                                        report.value("peak_resident_bytes", uint64_t{0}));
+  return remedy.empty() ? "" : fmt::format("{}{}.\n", prefix, remedy);
 }
 
 }  // namespace
@@ -99,7 +91,10 @@ std::string explanation_of_job(const nlohmann::json& report) {
   if (report.contains("error"))
     text += fmt::format("It was ended: {}.\n", printable(report["error"]));
   const auto size = [&](const char* field) { return report.value(field, uint64_t{0}); };
-  if (size("peak_touched_bytes") > size("peak_resident_bytes")) {
+  const std::string programs =
+      program_lines(report.value("largest_programs", nlohmann::json::array()));
+  if (size("peak_touched_bytes") > size("peak_resident_bytes") ||
+      report.value("bound_by", Bound::nothing) != Bound::nothing) {
     text += fmt::format("It used {}, and had up to {} on its own node.\n",
                         format_size(size("peak_touched_bytes")),
                         format_size(size("peak_resident_bytes")));
@@ -107,11 +102,13 @@ std::string explanation_of_job(const nlohmann::json& report) {
       text += fmt::format("It borrowed up to {}, and lost about {} to paging.\n",
                           format_size(size("peak_borrowed_bytes")), clock_text(report["lost_s"]));
     }
-    text += curve_lines(report.value("forecast", nlohmann::json::array())) + remedies(report);
+    text += programs + curve_lines(report.value("forecast", nlohmann::json::array())) +
+            remedy_line(report);
   } else if (report.contains("peak_resident_bytes")) {
     text += fmt::format(
         "It fitted in {}. To see what less would cost, run a sample of its input with --memory.\n",
         format_size(size("peak_resident_bytes")));
+    text += programs;
   }
   for (const nlohmann::json& note : report.value("notes", nlohmann::json::array()))
     text += fmt::format("Note: {}.\n", printable(note));
@@ -121,7 +118,7 @@ std::string explanation_of_job(const nlohmann::json& report) {
 }
 
 std::string summary_of_job(const nlohmann::json& report) {
-  std::string summary = paging_lines(report);
+  std::string summary = paging_lines(report) + remedy_line(report, "pagelend: ");
   for (const nlohmann::json& note : report["notes"]) {
     summary += fmt::format("pagelend: Note: {}.\n", printable(note));
   }

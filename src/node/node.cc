@@ -66,6 +66,8 @@ Node::Node(EventLoop& event_loop, Config node_config, const kept::Estate* earlie
   pager.set_full_disk_wait(config.full_disk_wait);
   cache.owner.borrowing().links.inward.cap(config.max_gbps * 1e9);
   cache.owner.borrowing().links.outward.cap(config.max_gbps * 1e9);
+  const double gbps = link_gbps(config);
+  pager.set_link_speed(1e9 * (config.max_gbps > 0 ? std::min(config.max_gbps, gbps) : gbps));
   transport.shape_packets(config.dscp, config.mtu);
   if (config.borrow_bytes) pager.set_default_borrow(*config.borrow_bytes);
   if (config.max_borrow_bytes) pager.set_max_borrow(*config.max_borrow_bytes);

@@ -60,18 +60,19 @@ Json job_list(const Json& status) {
 }
 
 std::string job_list_text(const Json& status) {
-  constexpr auto kRow = "{:<16} {:>7} {:<10} {:<12} {:>9} {:>10} {:>10} {:>10} {:>7}  {}\n";
+  constexpr auto kRow = "{:<16} {:>7} {:<10} {:<12} {:>9} {:>10} {:>10} {:>10} {:>5} {:<11}  {}\n";
   const Json jobs = job_list(status);
   std::string text = fmt::format(kRow, "NODE", "PID", "USER", "SLURM", "TIME", "USES", "HERE",
-                                 "LENT", "WAITING", "COMMAND");
+                                 "LENT", "LOST", "BOUND_BY", "COMMAND");
   for (const Json& job : jobs) {
     const JobFacts facts = job;
-    text +=
-        fmt::format(kRow, job["node"].get<std::string>(), facts.pid, printable(job["user"]),
-                    facts.slurm_id.empty() ? "-" : printable(facts.slurm_id),
-                    clock_text(facts.wall_us), format_size(facts.touched_bytes),
-                    format_size(facts.resident_bytes), format_size(facts.lent_bytes),
-                    fmt::format("{:.0f}%", 100 * facts.waiting_share()), printable(facts.command));
+    text += fmt::format(kRow, job["node"].get<std::string>(), facts.pid, printable(job["user"]),
+                        facts.slurm_id.empty() ? "-" : printable(facts.slurm_id),
+                        clock_text(facts.wall_us), format_size(facts.touched_bytes),
+                        format_size(facts.resident_bytes), format_size(facts.lent_bytes),
+                        fmt::format("{:.0f}%", 100 * facts.waiting_share()),
+                        facts.bound_by == Bound::nothing ? "-" : job["bound_by"].get<std::string>(),
+                        printable(facts.command));
   }
   return text + omissions(status, jobs.size());
 }

@@ -108,6 +108,7 @@ bool Disk::has_room_for_bulk() const {
 void Disk::start(Queue& from, Queue::iterator request) {
   running_.splice(running_.end(), from, request);
   ++taken_slots_;
+  request->started = timers_.now();
   if (request->precedence && request->precedence->withdrawn) {
     request->transferred = true;
     request->error = std::make_error_code(std::errc::operation_canceled);
@@ -223,7 +224,10 @@ void Disk::finish_due() {
     }
     free_slot(*request);
     if (request->overdue) --overdue_;
-    if (request->transfer.kind == Kind::write) wrote_at_ = timers_.now();
+    if (request->transfer.kind == Kind::write) {
+      counters_.writing += timers_.now() - std::max(request->started, wrote_at_);
+      wrote_at_ = timers_.now();
+    }
     if (request->error && request->error != std::errc::operation_canceled) ++counters_.errors;
     finished.splice(finished.end(), running_, request);
   }

@@ -105,6 +105,8 @@ struct DiskCounters {
   Duration max_urgent_queue_wait{};
   /// The same for all other requests.
   Duration background_queue_wait{};
+  /// The time in which a write was under way.
+  Duration writing{};
 };
 
 /// A node's disk: the order in which requests are served, and the time that they take. It does no
@@ -151,6 +153,7 @@ class Disk {
     std::shared_ptr<const Precedence> precedence;
     DiskDone done;
     Time submitted;
+    Time started{};
     Time due{};
     bool bulk = false;
     bool has_slot = true;

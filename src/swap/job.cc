@@ -167,11 +167,18 @@ JobFacts Job::facts(const ServerCounters& device) {
   facts_.lent_bytes = swapped_;
   facts_.peak_bytes = std::max(facts_.peak_bytes, facts_.touched_bytes);
   facts_.borrowed_bytes = std::max(facts_.borrowed_bytes, facts_.lent_bytes);
-  facts_.lost_us =
-      std::min(facts_.wait_us,
-               static_cast<uint64_t>(facts_.waiting_share() * static_cast<double>(facts_.wall_us)));
   facts_.remote_faults = part_of(device.remote - start.remote);
   facts_.disk_faults = part_of(device.disk - start.disk);
+  const auto waited = static_cast<double>(facts_.wait_us);
+  const double share = waited / std::max(waited + static_cast<double>(facts_.cpu_us), 1.0);
+  facts_.lost_us =
+      std::min(facts_.wait_us, static_cast<uint64_t>(share * static_cast<double>(facts_.wall_us)));
+  // The kernel hides which of its waits were for the disk.
+  const bool reads_slowly = facts_.disk_faults > 0 && waited > part * reads * (kSlowRead / 1us);
+  facts_.bound_by = what_binds({.lost = facts_.waiting_share(),
+                                .waiting = waited,
+                                .waiting_for_disk = reads_slowly ? waited : 0,
+                                .shortage = Bound::idle_memory});
   return facts_;
 }
 

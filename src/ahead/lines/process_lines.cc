@@ -222,6 +222,7 @@ void ProcessLines::use(const Survey& survey) {
 void ProcessLines::open(size_t lines, const std::vector<HotLoad>& loads) try {
   const auto waited = [this](Duration wait) {
     ++activity_.line_waits;
+    space_.waited += wait;
     status_.count([wait](PagingCounters& counters) {
       ++counters.lines_awaited;
       counters.waits.add(wait);

@@ -25,7 +25,8 @@ class Scouts final : public Runners, public ahead::RunAhead, public Predictor {
                       },
                   .tell = std::bind_front(&ProcessOptions::tell, &options, Option::scouts),
                   .held =
-                      [&status](Duration wait) {
+                      [&status, &space = parts.space](Duration wait) {
+                        space.waited += wait;
                         status.count([wait](PagingCounters& all) { all.waits.add(wait); });
                       }}),
         options_(options),

@@ -45,7 +45,7 @@ struct Allowance {
     /// Copies of resident pages should then go, before an evicted page finds no place.
     bool is_tight() const {
       for (const Allowance* each = allowance_; each != nullptr; each = each->outer.get()) {
-        if (each->used >= each->limit - each->limit / 8) return true;
+        if (each->is_tight()) return true;
       }
       return false;
     }
@@ -56,6 +56,8 @@ struct Allowance {
   };
 
   size_t lowest_limit() const { return outer ? std::min(limit, outer->lowest_limit()) : limit; }
+
+  bool is_tight() const { return used >= limit - limit / 8; }
 
   uint32_t user = 0;
   /// It is the site's `max_borrow`, which no option raises.

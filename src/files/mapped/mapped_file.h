@@ -74,6 +74,8 @@ class MappedFiles {
   /// Decides about a new mapping.
   void offer(Offer offer, Wish wish);
   size_t lent_pages() const;
+  /// Whether large files that are no indexes have not fitted.
+  bool has_overflowed() const { return has_warned_; }
   /// Takes over a file that an earlier daemon was paging. Throws std::runtime_error.
   std::shared_ptr<MappedFile> inherit(const kept::Found<kept::File>& earlier);
   /// The same for all of a job's that it had left with the kernel, by their records.

@@ -63,6 +63,7 @@ Stored AddressSpace::stored(PageRef page) {
 void AddressSpace::make_dirty(PageRef page) {
   page->state = State::dirty;
   kept::in_order();
+  unshare_chunk(*page.chunk);
   page.chunk->is_forked = false;
   const bool had_slot = page->source == Source::scratch;
   if (had_slot && slots_.follow_changes(page->slot)) return;
@@ -206,12 +207,30 @@ void AddressSpace::copy_from(AddressSpace& parent, Range slice) {
         take_over(page);
         if (page->state == State::dirty) count_forked(page);
       }
+      share_chunk(parent, *model, chunk);
       model->forked_pages = chunk.forked_pages;
       table_.fold(chunk);
       if (was_folded) parent.table_.fold(*model);
     }
   }
   if (among_twins_ && !parent.among_twins_) parent.among_twins_ = slots_.twins().join();
+}
+
+void AddressSpace::share_chunk(AddressSpace& parent, const Chunk& model, const Chunk& copy) {
+  if (copy.range != model.range) return;
+  std::shared_ptr<ptrdiff_t>& pages = parent.shared_chunks_[model.id];
+  if (pages.use_count() < 2) {
+    pages = std::make_shared<ptrdiff_t>(
+        std::ranges::count_if(copy.pages, [](Page page) { return page.touched; }));
+  }
+  shared_chunks_[copy.id] = pages;
+  status_.add_duplicates(*pages);
+}
+
+void AddressSpace::unshare_chunk(const Chunk& chunk) {
+  if (!chunk.is_forked) return;
+  const auto shared = shared_chunks_.extract(chunk.id);
+  if (shared && shared.mapped().use_count() > 1) status_.add_duplicates(-*shared.mapped());
 }
 
 void AddressSpace::count_forked(PageRef page) {
@@ -258,15 +277,16 @@ void AddressSpace::take_over(PageRef page, Adopt adopt) {
   const Page model = *page;
   *page = Page{
       .slot = model.slot, .source = model.source, .touched = model.touched, .pinned = model.pinned};
-  if (model.touched) status_.add_touched(1);
+  if (model.touched) residency_.add_touched(1);
   if (model.source == Source::scratch) slots_.retain(model.slot);
   if (model.resident()) return (residency_.*adopt)(page, model.state);
   if (model.incomplete) mark_incomplete(page);
 }
 
 void AddressSpace::clear(PageRef page, Range all) {
+  unshare_chunk(*page.chunk);
   if (page->resident()) residency_.leave(page);
-  if (page->touched) status_.add_touched(-1);
+  if (page->touched) residency_.add_touched(-1);
   const Page before = *page;
   *page = Page{.source = page.chunk->file ? Source::file : Source::zeros, .pinned = before.pinned};
   if (before.source != Source::scratch) return;

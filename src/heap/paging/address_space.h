@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <set>
 
 #include "heap/paging/kept_areas.h"
@@ -83,6 +84,8 @@ class AddressSpace {
 
   /// What the process's shards may load, if it has any. They must rest during a change.
   Offers* offers = nullptr;
+  /// What its threads have waited for pages, until the job takes that.
+  Duration waited{};
 
  private:
   /// Whether the page there is to have a chunk of its own.
@@ -98,6 +101,8 @@ class AddressSpace {
   /// `all` is what is being cleared with it.
   void clear(PageRef page, Range all = {});
   void clear_and_erase(Range range, Range all = {});
+  void share_chunk(AddressSpace& parent, const Chunk& model, const Chunk& copy);
+  void unshare_chunk(const Chunk& chunk);
   void count_tables();
   bool has_room();
 
@@ -115,6 +120,9 @@ class AddressSpace {
   PageTable table_;
   Residency residency_;
   std::set<uint64_t> incomplete_;
+  /// By their ids, the chunks that it has not been seen to change since a fork. All who have the
+  /// same point to one count of its pages. That is only for the report, and is not kept.
+  std::map<uint64_t, std::shared_ptr<ptrdiff_t>> shared_chunks_;
   std::shared_ptr<void> among_twins_;
 };
 

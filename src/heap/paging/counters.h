@@ -32,6 +32,9 @@ class WaitHistogram {
   Duration max_{};
 };
 
+/// A lender would have been several times quicker than a disk that takes this long.
+inline constexpr Duration kSlowRead = 1ms;
+
 /// Kept for each job, and for the node since it started.
 struct PagingCounters {
   /// Pages that were not resident, by where they came from, whether a fault or read-ahead asked for
@@ -65,6 +68,12 @@ struct PagingCounters {
   WaitHistogram waits;
   /// Of faults that went to the disk, until their read was handed to it.
   WaitHistogram waits_before_disk;
+  /// The sum of those `waits` that were for slow reads of pages that had been resident.
+  Duration slow_reads{};
+  /// Of faults that waited for a page that the node had, or for room for a new one.
+  Duration local_waits{};
+
+  Duration all_waits() const { return waits.sum() + local_waits; }
 };
 
 struct PagerCounters {

@@ -224,6 +224,9 @@ void Faults::fill_with_zeros(const Fault& fault, PageRef faulted, Charge charge)
   if (status == Status::busy) hold_briefly(fault);
   if (status == Status::unmapped) loader_.note_unmapped(faulted.range());
   if (!faulted->resident()) return;
+  const Duration wait = timers_.now() - fault.seen;
+  space_.waited += wait;
+  status_.count([wait](PagingCounters& counters) { counters.local_waits += wait; });
   first_touches_.record(pages.range(), due.pages);
   if (due.pages == 1) fill_around(faulted);
 }

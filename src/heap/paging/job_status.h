@@ -54,16 +54,18 @@ class JobStatus {
   /// Says a sentence on the job's standard error, at once.
   std::function<void(const std::string&)> warn = [](const std::string&) {};
 
-  /// Touched pages are those that would be resident with unlimited memory.
+  /// Touched pages are those that would be resident with unlimited memory, in each process that has
+  /// them. What relatives by fork share is one distinct page, and the others are its duplicates.
   void add_touched(ptrdiff_t pages) {
-    touched_.add(pages);
-    if (joint_touched_) joint_touched_->add(pages);
+    touched_ += static_cast<size_t>(pages);
+    add_distinct(pages);
   }
-  size_t touched_pages() const { return touched_.now; }
-  size_t peak_touched_pages() const { return touched_.peak; }
-  /// They also count in `joint` from now on, unless that is null.
+  void add_duplicates(ptrdiff_t pages) { add_distinct(-pages); }
+  size_t touched_pages() const { return touched_; }
+  const Tally& distinct_pages() const { return distinct_; }
+  /// The distinct ones also count in `joint` from now on, unless that is null.
   void count_touched_in(std::shared_ptr<Tally> joint) {
-    const auto pages = static_cast<ptrdiff_t>(touched_.now);
+    const auto pages = static_cast<ptrdiff_t>(distinct_.now);
     if (joint_touched_) joint_touched_->add(-pages);
     joint_touched_ = std::move(joint);
     if (joint_touched_) joint_touched_->add(pages);
@@ -79,12 +81,18 @@ class JobStatus {
   std::function<bool()> must_await_disk = [] { return false; };
 
  private:
+  void add_distinct(ptrdiff_t pages) {
+    distinct_.add(pages);
+    if (joint_touched_) joint_touched_->add(pages);
+  }
+
   PagingCounters& node_counters_;
   std::function<void(const std::string&)> fail_;
   kept::Id record_;
   PagingCounters counters_;
   std::set<std::string> notes_;
-  Tally touched_;
+  size_t touched_ = 0;
+  Tally distinct_;
   std::shared_ptr<Tally> joint_touched_;
   size_t stuck_pages_ = 0;
 };

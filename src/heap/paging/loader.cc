@@ -151,16 +151,20 @@ void Loader::installed_by_shard(PageRef page, const PageEnded& ended, Charge cha
   if (!load && observer != nullptr)
     observer->loading(page.range(), ended.fetch || !page.chunk->image);
   const bool has_waiters = load && !load->faults.empty();
+  const Duration before = status_.counters().all_waits();
   status_.count([&](PagingCounters& counters) {
     ++(ended.fetch ? counters.remote : counters.local);
     if (ended.fetch || page.chunk->image) ++counters.by_shards;
     if (load && load->urgency != Urgency::fault && !ended.is_on_credit) ++counters.prefetched;
-    if (!ended.fetch) return;
-    if (!page->touched) ++counters.first_reads;
-    for (size_t left = ended.waiters; left > 0; --left) counters.waits.add(ended.wait);
+    if (ended.fetch && !page->touched) ++counters.first_reads;
+    const auto add = [&](Duration wait) {
+      ended.fetch ? counters.waits.add(wait) : void(counters.local_waits += wait);
+    };
+    for (size_t left = ended.waiters; left > 0; --left) add(ended.wait);
     if (!has_waiters) return;
-    for (const Time fault : load->faults) counters.waits.add(timers_.now() - fault);
+    for (const Time fault : load->faults) add(timers_.now() - fault);
   });
+  space_.waited += status_.counters().all_waits() - before;
   const bool is_demanded = has_waiters || ended.waiters > 0;
   if (page->resident()) return is_demanded ? space_.residency().touch(page) : void();
   const bool is_dirty = ended.end == PageEnded::End::dirty;
@@ -420,12 +424,18 @@ void Loader::await_install(const ProcessMemory::Install& install,
 
 void Loader::count(const Load& load, PageRef page) {
   const Time now = load.faults.empty() ? Time() : memory_.clock() + (load.lies_in ? kLieIn : 0us);
+  Duration waited{};
+  for (const Time fault : load.faults) waited += now - fault;
+  space_.waited += waited;
   status_.count([&](PagingCounters& counters) {
     if (load.urgency != Urgency::fault) ++counters.prefetched;
     if (load.outcome == Outcome::local) {
       ++counters.local;
+      counters.local_waits += waited;
       return;
     }
+    if (load.outcome == Outcome::disk && page->touched && waited > kSlowRead)
+      counters.slow_reads += waited;
     ++(load.outcome == Outcome::remote ? counters.remote : counters.disk);
     if (!page->touched) ++counters.first_reads;
     for (const Time fault : load.faults) counters.waits.add(now - fault);

@@ -62,6 +62,7 @@ class Paging : Changes::Listener, Shards::Listener {
   Paging& operator=(const Paging&) = delete;
   ~Paging() override = default;
 
+  AddressSpace& space() { return space_; }
   Loader& loader() { return loader_; }
   Evictor& evictor() { return evictor_; }
   Faults& faults() { return faults_; }

@@ -44,7 +44,7 @@ void Residency::arrive(PageRef page, Page::State state, Arrival arrival, Charge&
   if (page->source == Page::Source::file) page->slot = 0;
   const size_t touched = page->touched ? status_.touched_pages() : 0;
   status_.refaults.came(name_of(page, id_), touched - std::min(touched, quota_.held()));
-  if (!page->touched) status_.add_touched(1);
+  if (!page->touched) add_touched(1);
   page->touched = true;
   ++size_;
   parked_ ? count_parked() : list(page, arrival);
@@ -102,7 +102,7 @@ void Residency::charge_halves() {
 void Residency::share(PageRef page) {
   page->state = Page::State::clean;
   page->use.is_shared = 1;
-  if (!page->touched) status_.add_touched(1);
+  if (!page->touched) add_touched(1);
   page->touched = true;
   ++shared_;
   if (presence != nullptr) presence->mark(page.range(), true);

@@ -26,6 +26,12 @@ class Residency : private Residence {
   size_t size() const { return size_; }
   /// Resident pages of images that another process is charged for. They are not part of `size`.
   size_t shared() const { return shared_; }
+  /// The process's part of the job's touched pages.
+  const Tally& touched() const { return touched_; }
+  void add_touched(ptrdiff_t pages) {
+    touched_.add(pages);
+    status_.add_touched(pages);
+  }
   size_t leaving() const { return leaving_; }
   bool parked() const { return parked_; }
   size_t parked_on_node() const { return node_parked_.total(); }
@@ -109,6 +115,7 @@ class Residency : private Residence {
   ResidentSet::ResidenceId id_;
   size_t size_ = 0;
   size_t shared_ = 0;
+  Tally touched_;
   /// Those in the node's set. Parking and unparking move them a slice at a time, from `hand_` on.
   size_t listed_ = 0;
   uintptr_t hand_ = 0;

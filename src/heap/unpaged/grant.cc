@@ -323,7 +323,8 @@ void Grant::finish(bool fits, int64_t result) {
 
 void Grant::count_used(size_t pages) {
   if (pages > used_pages_) grew_at_ = timers_.now();
-  status_.add_touched(static_cast<ptrdiff_t>(pages - std::exchange(used_pages_, pages)));
+  paging_.space().residency().add_touched(
+      static_cast<ptrdiff_t>(pages - std::exchange(used_pages_, pages)));
 }
 
 // Other jobs must not wait for a process that cannot be adopted. What it has is then charged as

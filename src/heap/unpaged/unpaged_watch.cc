@@ -1,7 +1,5 @@
 #include "heap/unpaged/unpaged_watch.h"
 
-#include "abi/line_window.h"
-#include "abi/span.h"
 #include "heap/linux/proc_maps.h"
 #include "os/units.h"
 
@@ -25,17 +23,21 @@ std::string describe(const KernelMapping& mapping) {
   return fmt::format("the kernel's mapping of {}", mapping.name);
 }
 
+bool is_ours(const KernelMapping& mapping) { return mapping.name.starts_with("/memfd:pagelend"); }
+
 /// The kernel cannot drop these pages either, since they have no file on a disk.
 bool is_shared_memory(const KernelMapping& mapping) {
   constexpr std::array kNames{"/dev/zero", "/dev/shm/", "/SYSV", "/memfd:", "[anon_shmem:"};
-  return mapping.shared && !mapping.name.starts_with("/memfd:pagelend") &&
-         std::ranges::any_of(kNames,
-                             [&](const char* start) { return mapping.name.starts_with(start); });
+  return mapping.shared && std::ranges::any_of(kNames, [&](const char* start) {
+           return mapping.name.starts_with(start);
+         });
 }
 
+// An index has no page while it waits to be offered, which can take as long as its first read.
 bool is_worth_noting(const ProcessHandle& process, const KernelMapping& mapping) {
-  if (mapping.range.bytes() > kMaxSampledBytes && !mapping.anonymous) return true;
-  const size_t enough = kWorthNotingBytes / kOsPageBytes;
+  const bool is_vast = mapping.range.bytes() > kMaxSampledBytes && !mapping.anonymous;
+  if (is_vast && is_shared_memory(mapping)) return true;
+  const size_t enough = is_vast ? 1 : kWorthNotingBytes / kOsPageBytes;
   const Range sample = mapping.range.within({0, mapping.range.start + kMaxSampledBytes});
   return populated_halves(open_pagemap(process), sample, enough).size() == enough;
 }
@@ -168,8 +170,7 @@ void UnpagedWatch::inspect(const std::vector<KernelMapping>& mappings) {
   size_t tried = 0;
   for (const KernelMapping& mapping : mappings) {
     if (mapping.executable || !space_.areas().within(mapping.range).empty()) continue;
-    if (mapping.name.find(lines::kFileName) != std::string::npos) continue;
-    if (mapping.name.find(ahead::kFileName) != std::string::npos) continue;
+    if (is_ours(mapping)) continue;
     if (adopts() && Adopter::suits_raw_programs(mapping)) {
       if (++tried > kMaxAdoptedAtOnce) {
         unexplained_.reset();
@@ -184,15 +185,16 @@ void UnpagedWatch::inspect(const std::vector<KernelMapping>& mappings) {
   warn_of_shared_memory(large);
   look(
       [process = process_, large = std::move(large)] {
-        std::vector<std::string> names;
-        for (const KernelMapping& mapping : large) {
-          if (is_worth_noting(process, mapping)) names.push_back(describe(mapping));
-        }
-        return names;
+        std::vector<KernelMapping> used;
+        std::ranges::copy_if(large, std::back_inserter(used),
+                             std::bind_front(is_worth_noting, process));
+        return used;
       },
-      [this](const std::vector<std::string>& names) {
-        for (const std::string& name : names)
-          status_.note(fmt::format("{} could not be paged", name));
+      [this](const std::vector<KernelMapping>& used) {
+        for (const KernelMapping& mapping : used) {
+          if (space_.areas().within(mapping.range).empty())
+            status_.note(fmt::format("{} could not be paged", describe(mapping)));
+        }
       });
 }
 

@@ -48,6 +48,13 @@ def test_a_java_that_succeeds_has_the_advice_only_in_its_report(cluster, work):
     assert "give it -XmxSIZE" in report["notes"][0]
 
 
+def test_a_canu_that_gives_up_is_told_unless_it_has_the_option(cluster, work):
+    (work / "canu").write_text("#!/usr/bin/perl\nexit 1;\n")
+    (work / "canu").chmod(0o755)
+    assert "give it maxMemory=GIGABYTES" in run_job(cluster, work, [work / "canu"])[0].stderr
+    assert run_job(cluster, work, [work / "canu", "maxMemory=200"])[0].stderr == ""
+
+
 def test_spades_on_a_machine_that_it_finds_too_small(start_cluster, work):
     cluster = start_cluster(6, memory="40M", disk="none", net_delay=0, always_borrow=True)
     (work / "meminfo").write_text("MemTotal: 500000 kB\n")

@@ -32,7 +32,47 @@ def test_the_curve_leads_through_the_run_to_its_time_without_paging(start_cluste
     assert sizes[0] <= 16 * MIB < sizes[4] <= 32 * MIB and 64 * MIB < sizes[-1] < 96 * MIB
     assert list(times) == sorted(set(times), reverse=True) and times[-1] >= 0
     assert times[4] - times[-1] == pytest.approx(report["lost_s"])
-    assert text.count(" MiB ") >= len(sizes) and "#" * 40 in text and "Ask for --borrow=" in text
+    assert text.count(" MiB ") >= len(sizes) and "#" * 40 in text
+    (work / "capped.json").write_text(json.dumps({**report, "bound_by": "borrow"}))
+    assert "M would help" in run([cluster.program, "report", work / "capped.json"]).stdout
+
+
+# Three workers share its 48 MiB, and then each writes as much of it as the argument says.
+FORKER = """
+import os, sys
+heap = bytearray(48 << 20)
+for at in range(0, len(heap), 1 << 20):
+    heap[at : at + (1 << 20)] = os.urandom(1 << 20)
+(done, says_done), (go, says_go) = os.pipe(), os.pipe()
+for _ in range(3):
+    if os.fork() == 0:
+        for at in range(0, int(sys.argv[1]) << 20, 4096):
+            heap[at] ^= 1
+        os.write(says_done, b"x")
+        os.close(says_go)
+        os.read(go, 1)
+        os._exit(0)
+    os.read(done, 1)
+os.close(says_go)
+for _ in range(3):
+    os.wait()
+"""
+
+
+@pytest.mark.parametrize(("written", "least", "most"), [(0, 48, 90), (48, 100, 240)])
+def test_each_step_has_its_peak_and_shared_memory_counts_once(
+    start_cluster, work, written, least, most
+):
+    cluster = start_cluster(12, memory="32M", disk="none")
+    (work / "forker.py").write_text(FORKER)
+    steps = "dd if=/dev/urandom of=/dev/null bs=40M count=1 iflag=fullblock"
+    steps += f"; /usr/bin/python3 {work}/forker.py $0"
+    report, text = explain(cluster, work, "--", "sh", "-c", steps, str(written))
+    forker, first = report["largest_programs"]
+    assert (first["name"], forker["name"]) == ("dd", "python3") and "\ndd " in text
+    assert 32 * MIB < first["peak_bytes"] < 44 * MIB and forker["wait_s"] > 0
+    assert 48 * MIB < forker["peak_bytes"] <= report["peak_touched_bytes"]
+    assert least * MIB < report["peak_touched_bytes"] < most * MIB
 
 
 def test_a_job_that_fits_has_no_curve(start_cluster, work):

@@ -66,9 +66,24 @@ def test_a_site_counts_the_jobs_that_do_not_fit_in_a_nodes_answer(make_site, pro
     assert len(rows) >= 20 and rest == f"Not listed: {50 - len(rows)} more jobs"
 
 
+def test_a_job_at_its_own_cap_is_shown_so_with_the_loss_of_its_report(start_cluster, work):
+    cluster = start_cluster(4, memory="32M")
+    options = [*cluster.target(0), "--borrow=1M", "--report", work / "report.json"]
+    command = [cluster.program, "run", *options, "/usr/bin/python3", "-c", WANDERER]
+    with subprocess.Popen(command, stdin=subprocess.PIPE, text=True) as job:
+        wait_for(lambda: [each["bound_by"] for each in jobs_of(cluster)] == ["borrow"], "it", 120)
+        (facts,) = jobs_of(cluster)
+        job.communicate("\n", 120)
+    assert facts["waiting_share"] == pytest.approx(facts["lost_us"] / facts["wall_us"])
+    assert json.loads((work / "report.json").read_text())["lost_s"] > facts["lost_us"] / 2e6 > 0
+
+
 @pytest.mark.parametrize(
     ("options", "remedy"),
-    [({"lend": "off"}, "more idle nodes"), ({"disk": "none", "net_delay": "2ms"}, "More memory")],
+    [
+        ({"lend": "off"}, "more idle nodes"),
+        ({"disk": "none", "net_delay": "2ms"}, "M of memory on"),
+    ],
 )
 def test_a_job_that_mostly_waits_says_once_what_would_help(start_cluster, options, remedy):
     cluster = start_cluster(4, memory="32M", **options)

@@ -9,8 +9,8 @@ JobFacts step(uid_t uid, const char* id, uint64_t peak, uint64_t now) {
   return {.uid = uid,
           .slurm_id = id,
           .touched_bytes = now,
-          .peak_bytes = peak,
           .lost_us = 5,
+          .peak_bytes = peak,
           .has_overflowed = true};
 }
 

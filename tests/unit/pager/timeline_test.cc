@@ -22,6 +22,7 @@ class Forecast : public testing::Test {
       so_far.computed += each.computed;
       so_far.waited += each.waited;
       so_far.refaults = so_far.pages += each.pages;
+      so_far.slow_reads += each.slow_reads;
       so_far.depths += each.depths;
       timeline.update();
     }
@@ -56,6 +57,19 @@ TEST_F(Forecast, SleepIsNoLoss) {
   run(10, {.waited = 1, .pages = 2000, .depths = 1000});
   run(30, {.pages = 1});
   EXPECT_NEAR(seconds_with(8), 30, 1);
+}
+
+TEST_F(Forecast, WhatBindsFollowsTheLastSecondsAndTheReportHasTheLongest) {
+  so_far.shortage = Bound::borrow;
+  run(1000, {.waited = 1, .slow_reads = 1, .pages = 100});
+  EXPECT_EQ(timeline.bound(), Bound::borrow);
+  run(10, {.waited = 16, .pages = 20000});
+  EXPECT_EQ(timeline.bound(), Bound::waits);
+  run(10, {.computed = 1});
+  EXPECT_EQ(timeline.bound(), Bound::nothing);
+  EXPECT_EQ(timeline.chief_bound(), Bound::borrow);
+  run(4000, {.computed = 1});
+  EXPECT_EQ(timeline.chief_bound(), Bound::nothing);
 }
 
 TEST(Refaults, TellsHowRecentlyThePagesThatComeBackHadLeft) {
