@@ -301,6 +301,7 @@ void OwnedSet::arrived(PageIndex index, const Fetched& fetched, Urgency urgency)
     const bool has_room = most > 0 && copies_.size() <= away_count_ + most;
     has_room ? duplicates_.spare(index, most, owner_.epoch_) : copies_.release(index);
   } else {
+    if (fetched.outcome == Outcome::remote) plentiful_at_ = borrowing_.context.now();
     duplicates_.suspect(index);
   }
   if (fetched.outcome == Outcome::disk && urgency == Urgency::fault) {
@@ -313,8 +314,10 @@ void OwnedSet::arrived(PageIndex index, const Fetched& fetched, Urgency urgency)
 }
 
 // All sets together take under a third of the room beyond the last tenth, and stripes get the rest.
+// None is spared while each epoch's sweep makes room enough.
 size_t OwnedSet::spared_duplicates() const {
-  const double part = allowed_.is_tight() ? 0 : (borrowing_.placement.free_part() - 0.1) / 3;
+  if (allowed_.is_tight() || borrowing_.context.now() < plentiful_at_ + owner_.epoch_) return 0;
+  const double part = (borrowing_.placement.free_part() - 0.1) / 3;
   return static_cast<size_t>(std::max(part, 0.0) * static_cast<double>(copies_.size()));
 }
 

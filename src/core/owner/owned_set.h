@@ -153,6 +153,8 @@ class OwnedSet : public PrivateSet,
   size_t away_count_ = 0;
   size_t disk_faults_ = 0;
   Time moved_at_ = Time::min();
+  /// When a fetch last had no reason to free its copy.
+  Time plentiful_at_ = Time::min();
   /// Lenders whose daemon is being replaced. Until then their pages are no holes.
   std::map<Address, Time> restarting_;
   Timer restart_overdue_{borrowing_.context.timers, [this] { give_up_on_restarts(); }};
