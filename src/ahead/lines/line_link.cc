@@ -148,7 +148,7 @@ ShardLink::Wait LineLink::wait(Time now) const {
     if (batch.due > now) until = std::min(until, batch.due);
   }
   // The node's cap may hold some back.
-  if (!open_.empty() || !closed_.empty()) until = std::min(until, now + LinePace::kLinger);
+  if (!open_.empty() || !closed_.empty()) until = std::min(until, now + LinePace::kShortLinger);
   return {sent_.empty() ? -1 : socket_.descriptor(), until};
 }
 

@@ -12,17 +12,20 @@ namespace pagelend {
 class LinePace {
  public:
   /// A message costs both nodes as much as a hundred lines do. So a batch waits this long for more.
-  static constexpr Duration kLinger = 500us;
+  /// See journal/decisions/mappers.md for this and the spacing.
+  static constexpr Duration kLinger = 2ms;
+  /// The same, for lines that are wanted soon.
+  static constexpr Duration kShortLinger = 1ms;
 
   /// For a batch that has just got a line which is more than a guess.
   Time due(Urgency urgency, Time now) {
     if (urgency == Urgency::fault) return now;
-    return next_turn_ = std::clamp(next_turn_ + kSpacing, now - kBurst, now + kLinger);
+    return next_turn_ = std::clamp(next_turn_ + kSpacing, now - kBurst, now + kShortLinger);
   }
 
  private:
   /// Those that are wanted soon leave at this interval, but after a pause some may go at once.
-  static constexpr Duration kSpacing = 25us;
+  static constexpr Duration kSpacing = 60us;
   static constexpr Duration kBurst = 8 * kSpacing;
 
   Time next_turn_{};

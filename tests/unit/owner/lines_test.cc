@@ -78,7 +78,7 @@ class Lines : public testing::Test {
 TEST_F(Lines, EveryLineArrivesAtAboutTheSpeedOfTheLink) {
   ask_for_all();
   EXPECT_EQ(received->right, 0);
-  world.run_for(2ms);
+  world.run_for(LinePace::kLinger + 1500us);
   EXPECT_EQ(received->right, kLent * kLines);
   EXPECT_EQ(received->missed, 0);
   EXPECT_FALSE(ask({.page = kLent}));
@@ -99,7 +99,7 @@ TEST_F(Lines, ReceiversThatShareAMessageEachHearOfTheirOwn) {
     ASSERT_TRUE(ask({.line = line, .cookie = line}));
     received.swap(other);
   }
-  world.run_for(2ms);
+  world.run_for(LinePace::kLinger + 1500us);
   EXPECT_EQ(other->right, 3);
   EXPECT_EQ(received->right, 2);
   EXPECT_EQ(lender->counters().line_requests, 1);
