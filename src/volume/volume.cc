@@ -95,25 +95,28 @@ void Volume::read_ahead(PageIndex first, PageIndex end) {
   }
 }
 
+// The disk reads into a frame of its own, so a load holds only the charge for it.
 void Volume::load(PageIndex page) {
-  await_frame(memory_, lifetime_->guard([this, page](const Frame& frame) { fetch(page, frame); }));
+  auto charged = lifetime_->guard(std::bind_front(&Volume::fetch, this, page));
+  memory_.charge(1, [&memory = memory_, charged = std::move(charged)]() mutable {
+    charged(Charge(&memory, [](Memory* ledger) { ledger->release(1); }));
+  });
 }
 
 // A write, an erasure or the cleaner may overtake a load at any point.
-void Volume::fetch(PageIndex page, const Frame& frame) {
+void Volume::fetch(PageIndex page, const Charge& charge) {
   if (at_hand(page)) {
     finish_load(page, {});
     return;
   }
-  log_->fetch(page, loads_.at(page).urgency, [this, page, frame](const Fetched& fetched) {
+  log_->fetch(page, loads_.at(page).urgency, [this, page, charge](const Fetched& fetched) {
     if (fetched.outcome == Outcome::superseded) {
-      fetch(page, frame);
+      fetch(page, charge);
     } else if (fetched.bytes.empty()) {
       finish_load(page, make_error_code(std::errc::io_error));
     } else {
-      if (fetched.frame == nullptr)
-        std::copy(fetched.bytes.begin(), fetched.bytes.end(), frame.bytes().begin());
-      install(page, fetched.frame == nullptr ? frame : *fetched.frame,
+      install(page,
+              fetched.frame == nullptr ? memory_.copy_to_frame(fetched.bytes) : *fetched.frame,
               loads_.at(page).waiters.empty() ? Arrival::prefetched : Arrival::demanded);
       finish_load(page, {});
     }

@@ -56,6 +56,8 @@ class Volume : Residence {
   bool dismantle_some();
 
  private:
+  /// Of one page, until its last copy has gone.
+  using Charge = std::shared_ptr<Memory>;
   struct Load {
     Urgency urgency = Urgency::ahead;
     std::vector<ReadDone> waiters;
@@ -67,7 +69,7 @@ class Volume : Residence {
   Frame resident_frame(PageIndex page) const;
   bool at_hand(PageIndex page) const { return resident_frame(page) || log_->is_hole(page); }
   void load(PageIndex page);
-  void fetch(PageIndex page, const Frame& frame);
+  void fetch(PageIndex page, const Charge& charge);
   void finish_load(PageIndex page, std::error_code error);
   void install(PageIndex page, Frame frame, ResidentSet::Arrival arrival);
   void admit_write(PageIndex page, ReadDone done);

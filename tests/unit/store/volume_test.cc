@@ -347,6 +347,22 @@ TEST_F(VolumeTest, RandomRewritesStayWithinMemoryAndSpace) {
   }
 }
 
+TEST_F(VolumeTest, APageThatComesFromDiskTakesOneFrame) {
+  constexpr PageIndex kPages = 64;
+  for (PageIndex page = 0; page < kPages; ++page) ASSERT_FALSE(rig->write(page, page + 1));
+  ASSERT_FALSE(rig->flush());
+  lose_power();
+  const uint32_t first = rig->memory.take_frame().number();
+  uint32_t last = 0;
+  for (PageIndex page = 0; page < kPages; ++page) {
+    rig->volume->read(
+        page, [&](std::error_code, const Frame& frame) { last = std::max(last, frame.number()); });
+  }
+  rig->run_for(1s);
+  EXPECT_GE(last, kPages - 1);
+  EXPECT_LT(last, first + kPages + kPages / 2);
+}
+
 TEST_F(VolumeTest, ClientsThatFlushAfterEachWriteShareEveryCommit) {
   std::list<Timer> clients;
   size_t saved = 0;
