@@ -40,9 +40,10 @@ groups:
       - alert: PagelendGoingToDisk
         expr: >
           sum without (source) (rate(pagelend_faults_total{source="disk"}[5m]))
-          - rate(pagelend_disk_faults_by_choice_total[5m]) > 100
+          - rate(pagelend_disk_faults_by_choice_total[5m])
+          - rate(pagelend_fetched_at_cap_pages_total[5m]) > 100
           and on (job, instance)
-          sum by (job, instance) (pagelend_free_bytes) > 0.1 * sum by (job, instance) (pagelend_memory_bytes)
+          sum by (job, instance) (pagelend_borrowable_bytes) > 0.1 * sum by (job, instance) (pagelend_memory_bytes)
         for: 10m
         labels: {severity: critical}
         annotations:
@@ -67,3 +68,44 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.node }} ignores packets: {{ $labels.reason }}"
+
+      - alert: PagelendStoreNearlyFull
+        expr: pagelend_store_free_bytes < pagelend_memory_bytes / 4
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "The backing store of {{ $labels.node }} is nearly full, and a full one ends jobs"
+
+      - alert: PagelendDrainForgotten
+        expr: max without (version) (pagelend_node_info{state="draining"})
+        for: 1d
+        labels: {severity: info}
+        annotations:
+          summary: "{{ $labels.node }} has been drained for a day, and lends nothing"
+
+      - alert: PagelendMixedReleases
+        expr: count by (job, instance) (count by (job, instance, version) (pagelend_node_info)) > 1
+        for: 1d
+        labels: {severity: info}
+        annotations:
+          summary: "The nodes have run different releases for a day"
+
+      - alert: PagelendPinnedIndexNotInMemory
+        expr: pagelend_index_in_memory_bytes < 0.9 * pagelend_index_bytes and pagelend_index_pinned_bytes > 0
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: "Over a tenth of the pinned index {{ $labels.id }} is in no node's memory"
+
+      - alert: PagelendOneUserBorrowsMost
+        expr: >
+          sum by (job, instance, uid) (pagelend_user_borrowed_bytes)
+          > on (job, instance) group_left 0.5 * sum by (job, instance) (pagelend_hosted_bytes)
+          and on (job, instance)
+          sum by (job, instance) (pagelend_borrowable_bytes) < 0.1 * sum by (job, instance) (pagelend_hosted_bytes)
+          and on (job, instance)
+          count by (job, instance) (count by (job, instance, uid) (pagelend_user_borrowed_bytes)) > 1
+        for: 30m
+        labels: {severity: info}
+        annotations:
+          summary: "User {{ $labels.uid }} has over half of all that is lent, and little is left for the others"

@@ -76,6 +76,7 @@ Ask over_network(Config config, const Nodes& nodes) {
 Ask over_sockets(const ClusterLayout& layout, const Nodes& nodes) {
   return [layout, nodes](const DrainOrders& orders) {
     std::vector<AdminRequest> requests;
+    requests.reserve(nodes.size());
     for (size_t at = 0; at < nodes.size(); ++at) {
       requests.push_back({layout.run_dir(nodes[at].number),
                           "lasting_drain",

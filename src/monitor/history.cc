@@ -57,8 +57,9 @@ Json History::for_page() const {
   Json nodes = Json::array();
   for (const Json& node : latest_.at("nodes")) {
     Json& brief = nodes.emplace_back();
-    for (const char* key : {"name", "up", "state", "jobs", "memory_bytes", "own_bytes",
-                            "hosted_bytes", "free_bytes", "lent_bytes", "weight_bytes"}) {
+    for (const char* key :
+         {"name", "up", "state", "jobs", "memory_bytes", "own_bytes", "hosted_bytes", "free_bytes",
+          "lent_bytes", "weight_bytes", "lenders", "largest_lenders"}) {
       brief[key] = node.value(key, Json(0));
     }
   }

@@ -2,6 +2,7 @@
 
 const REFRESH_MS = 2000;
 const MOVES_SHOWN = 12;
+const ROWS_SHOWN = 50;
 const PLOT = { left: 56, right: 632, top: 8, bottom: 168 };
 const SIZE_UNITS = ["B", "KiB", "MiB", "GiB", "TiB"];
 
@@ -57,6 +58,7 @@ function drawMap(map, live, stylesOf) {
     const cell = map.children[id];
     cell.title = describe(node);
     cell.classList.toggle("down", !node.up);
+    cell.classList.toggle("draining", node.state === "draining");
     cell.classList.toggle("leader", id === live.coordinator);
     cell.classList.toggle("former", former.has(id));
     for (const [name, value] of Object.entries(stylesOf(node))) cell.style.setProperty(name, value);
@@ -118,17 +120,24 @@ function drawMoves(live) {
   }));
 }
 
-function drawJobs({ jobs }) {
-  jobs.sort((a, b) => b.waiting_share - a.waiting_share);
-  byId("job-list").replaceChildren(...jobs.map((job) => {
+function drawTable(id, items, rank, cellsOf) {
+  items.sort((a, b) => rank(b) - rank(a));
+  byId(id).replaceChildren(...items.slice(0, ROWS_SHOWN).map((item) => {
     const row = document.createElement("tr");
-    const sizes = [job.touched_bytes, job.resident_bytes, job.lent_bytes].map(size);
-    const waiting = `${(100 * job.waiting_share).toFixed(0)}%`;
-    for (const text of [job.node, job.user, job.slurm_id, ...sizes, waiting, job.command]) {
-      row.insertCell().textContent = text;
-    }
+    for (const text of cellsOf(item)) row.insertCell().textContent = text;
     return row;
   }));
+}
+
+function drawTables({ jobs, nodes }) {
+  drawTable("job-list", jobs, (job) => job.waiting_share, (job) => [
+    job.node, job.user, job.slurm_id, ...[job.touched_bytes, job.resident_bytes, job.lent_bytes].map(size),
+    `${(100 * job.waiting_share).toFixed(0)}%`, job.bound_by, job.command,
+  ]);
+  drawTable("borrowers", nodes.filter((node) => node.lent_bytes > 0), (node) => node.lent_bytes, (node) => [
+    node.name, size(node.lent_bytes), node.lenders,
+    node.largest_lenders.map((lender) => `${lender.name} ${size(lender.bytes)}`).join(", "),
+  ]);
 }
 
 async function refresh() {
@@ -140,7 +149,7 @@ async function refresh() {
     drawMaps(live);
     drawChart(byId("waits"), live.samples, ["p999", "p99", "p50"], 2, wait);
     drawChart(byId("faults"), live.samples, ["disk", "remote"], 0, count);
-    drawJobs(live);
+    drawTables(live);
     drawMoves(live);
     byId("trouble").hidden = true;
   } catch (error) {

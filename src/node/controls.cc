@@ -80,8 +80,12 @@ Json Controls::status() const {
   status["jobs"] = status["jobs"].get<size_t>() + swap_.jobs().size();
   std::vector<JobFacts> listed = jobs();
   uint64_t licensed = 0;
-  for (const JobFacts& job : listed)
+  std::map<uid_t, uint64_t> lent_by_user;
+  for (const JobFacts& job : listed) {
     licensed += job.is_licensed ? job.resident_bytes + job.lent_bytes : 0;
+    if (job.has_overflowed || job.lent_bytes > 0) lent_by_user[job.uid] += job.lent_bytes;
+  }
+  status["lent_by_user"] = lent_by_user;
   status["licensed_bytes"] = licensed;
   std::vector<Account> accounts = node_.pager.accounts();
   accounts.resize(std::min(accounts.size(), kMostAccounts));

@@ -7,9 +7,9 @@
 namespace pagelend {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(OwnerCounters, fetched_local, fetched_remote, fetched_disk,
-                                   wasted_fetches, rejected, asked_again, hedged, pushed, refused,
-                                   not_placed, dropped, moved, refilled, fetched_lines,
-                                   lenders_lost)
+                                   fetched_at_cap, wasted_fetches, rejected, asked_again, hedged,
+                                   pushed, refused, not_placed, dropped, moved, refilled,
+                                   fetched_lines, lenders_lost)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LenderCounters, accepted, refused, served, line_requests, missed,
                                    released, displaced, reclaimed, returned, abandoned, inherited)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(EpochCounters, plans, coordinated, takeovers, renewals, messages)
@@ -19,7 +19,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(WireCounters, sent, sent_bytes, received, rec
 
 namespace {
 
-Json disk_status(const Disk& disk) {
+Json disk_status(const FileDisk& disk) {
   const DiskCounters& counters = disk.counters();
   return {{"reads", counters.reads},
           {"read_bytes", counters.read_bytes},
@@ -27,6 +27,8 @@ Json disk_status(const Disk& disk) {
           {"written_bytes", counters.written_bytes},
           {"syncs", counters.syncs},
           {"errors", counters.errors},
+          {"free_bytes", disk.free_bytes()},
+          {"heap_bytes", disk.temporary_bytes()},
           {"queued", disk.queued()},
           {"urgent_reads", counters.urgent_reads},
           {"urgent_queue_wait_s", counters.urgent_queue_wait / 1.0s},
@@ -46,11 +48,25 @@ Json waits_status(const WaitHistogram& waits) {
 }
 
 /// By name, because nodes' lists of hosts differ while a site adds one.
-Json coordinator_name(const Node& node) {
-  if (node.cache.epochs.number() == 0) return nullptr;
-  const Address address = node.cache.epochs.coordinator().address;
+std::string name_of(const Node& node, Address address) {
   const auto number = node.config.number_of(address);
   return number ? node.config.hosts[*number].name : name_by_address(address);
+}
+
+/// A node may have hundreds of lenders, so it names only those that have most of its pages.
+Json lending_status(const Node& node) {
+  constexpr size_t kMostNamed = 8;
+  std::map<Address, size_t> by_lender;
+  const size_t pages = node.cache.owner.lent_pages(&by_lender);
+  std::vector<std::pair<Address, size_t>> largest(std::min(by_lender.size(), kMostNamed));
+  std::ranges::partial_sort_copy(by_lender, largest,
+                                 [](auto& a, auto& b) { return a.second > b.second; });
+  Json named = Json::array();
+  for (const auto& [lender, held] : largest)
+    named.push_back({{"name", name_of(node, lender)}, {"bytes", held * kPageBytes}});
+  return {{"lent_bytes", pages * kPageBytes},
+          {"lenders", by_lender.size()},
+          {"largest_lenders", named}};
 }
 
 }  // namespace
@@ -71,7 +87,9 @@ Json node_status(const Node& node) {
       {"lend", node.config.lend},
       {"epoch", cache.epochs.number()},
       {"epoch_s", node.config.epoch / 1.0s},
-      {"follows", coordinator_name(node)},
+      {"follows", cache.epochs.number() > 0
+                      ? Json(name_of(node, cache.epochs.coordinator().address))
+                      : Json()},
       {"members", cache.epochs.members().size()},
       {"memory_bytes", memory.limit() * kPageBytes},
       {"own_bytes", (memory.own() - memory.excess()) * kPageBytes},
@@ -81,7 +99,6 @@ Json node_status(const Node& node) {
       {"lapsed_bytes", cache.lender.lapsed() * kPageBytes},
       {"free_bytes", (memory.room_to_host() + cache.lender.lapsed()) * kPageBytes},
       {"borrowable_bytes", cache.epochs.borrowable() * kPageBytes},
-      {"lent_bytes", cache.owner.lent_pages() * kPageBytes},
       {"weight_bytes", cache.epochs.weight() * kPageBytes},
       {"jobs", jobs.jobs_running},
       {"jobs_started", jobs.jobs_started},
@@ -97,6 +114,7 @@ Json node_status(const Node& node) {
       {"directory", directory_status(cache.directory, cache.epochs)},
       {"wire", node.transport.counters()},
       {"disk", disk_status(node.disk)}};
+  status.update(lending_status(node));
   status.update(shared_status(cache.directory));
   return status;
 }

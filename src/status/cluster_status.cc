@@ -49,6 +49,12 @@ Json conform(Json answer) {
   if (!answer["boot"].is_string()) answer.erase("boot");
   if (!answer["epoch"].is_number_unsigned()) answer.erase("epoch");
   if (!answer["job_list"].is_array()) answer.erase("job_list");
+  if (!is_plain_text(answer["version"])) answer["version"] = "";
+  Json lenders = Json::array();
+  std::ranges::copy_if(answer["largest_lenders"], std::back_inserter(lenders), [](const Json& it) {
+    return it.contains("name") && is_plain_text(it["name"]);
+  });
+  answer["largest_lenders"] = std::move(lenders);
   Json parts = Json::array();
   std::ranges::copy_if(answer["shared"], std::back_inserter(parts), is_shared_part);
   std::ranges::for_each(parts, name_part);

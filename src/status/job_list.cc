@@ -38,7 +38,7 @@ std::string omissions(const Json& status, size_t listed) {
 
 }  // namespace
 
-Json job_list(const Json& status) {
+Json job_list(const Json& status, bool names_users) {
   Json jobs = Json::array();
   std::map<uid_t, std::string> users;
   for (const Json& node : status.at("nodes")) {
@@ -49,7 +49,8 @@ Json job_list(const Json& status) {
       } catch (const Json::exception&) {
         continue;  // It is counted among those that are not listed.
       }
-      if (!users.contains(facts.uid)) users[facts.uid] = name_of(facts.uid);
+      if (!users.contains(facts.uid))
+        users[facts.uid] = names_users ? name_of(facts.uid) : std::to_string(facts.uid);
       jobs.emplace_back(facts).update({{"node", node.at("name")},
                                        {"user", users[facts.uid]},
                                        {"advice", told.value("advice", Json::array())},
@@ -59,9 +60,9 @@ Json job_list(const Json& status) {
   return jobs;
 }
 
-std::string job_list_text(const Json& status) {
+std::string job_list_text(const Json& status, bool names_users) {
   constexpr auto kRow = "{:<16} {:>7} {:<10} {:<12} {:>9} {:>10} {:>10} {:>10} {:>5} {:<11}  {}\n";
-  const Json jobs = job_list(status);
+  const Json jobs = job_list(status, names_users);
   std::string text = fmt::format(kRow, "NODE", "PID", "USER", "SLURM", "TIME", "USES", "HERE",
                                  "LENT", "LOST", "BOUND_BY", "COMMAND");
   for (const Json& job : jobs) {
@@ -75,6 +76,24 @@ std::string job_list_text(const Json& status) {
                         printable(facts.command));
   }
   return text + omissions(status, jobs.size());
+}
+
+std::string slowest_jobs_text(const Json& status) {
+  constexpr size_t kMostShown = 5;
+  std::multimap<double, Json, std::greater<>> slowest;
+  for (const Json& node : status.at("nodes")) {
+    if (!node.contains("job_list")) continue;
+    for (const Json& job : node["job_list"]) {
+      if (!job.contains("bound_by") || job["bound_by"] == "nothing") continue;
+      slowest.emplace(figure(job, "/lost_us") / std::max(figure(job, "/wall_us"), 1.0),
+                      Json{{"name", node["name"]}, {"up", true}, {"job_list", Json::array({job})}});
+      if (slowest.size() > kMostShown) slowest.erase(std::prev(slowest.end()));
+    }
+  }
+  Json nodes = Json::array();
+  for (const auto& [lost, node] : slowest) nodes.push_back(node);
+  if (nodes.empty()) return "";
+  return "\nThe slowest jobs:\n" + job_list_text({{"nodes", nodes}}, false);
 }
 
 }  // namespace pagelend

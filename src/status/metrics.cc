@@ -57,6 +57,8 @@ const std::vector<Metric>& metrics() {
        {"pushed", "refused", "not_placed"}},
       {"fetched_remote_pages_total", "Pages fetched from lenders.", "/owner/fetched_remote"},
       {"fetched_disk_pages_total", "Pages fetched from disk.", "/owner/fetched_disk"},
+      {"fetched_at_cap_pages_total", "Of those, by jobs that had all that they may borrow.",
+       "/owner/fetched_at_cap"},
       {"wasted_fetches_total", "Fetches from a lender that lacked the page.",
        "/owner/wasted_fetches"},
       {"rejected_pages_total", "Fetched pages that failed their check.", "/owner/rejected"},
@@ -76,6 +78,8 @@ const std::vector<Metric>& metrics() {
       {"directory_lookups_total", "Questions to the directory.", "/directory/lookups"},
       {"directory_dead_holders", "Dead nodes that directory entries here still name.",
        "/directory/dead_holders_named"},
+      {"store_free_bytes", "Free space of the backing store's file system.", "/disk/free_bytes"},
+      {"store_heap_bytes", "The space that jobs' heaps take there.", "/disk/heap_bytes"},
       {"disk_reads_total", "Read requests.", "/disk/reads"},
       {"disk_read_bytes_total", "Bytes read from disk.", "/disk/read_bytes"},
       {"disk_writes_total", "Write requests.", "/disk/writes"},
@@ -145,6 +149,16 @@ std::string account_samples(const std::vector<const Json*>& nodes, std::string_v
   return text;
 }
 
+// The monitor has no login, and an index's name may be its user's secret.
+std::string index_samples(const Json& status, const std::string& field, const char* help) {
+  std::string text = heading("index_" + field, help, "gauge");
+  for (const Json& index : status.at("shared")) {
+    text += fmt::format("pagelend_index_{}{{id={}}} {}\n", field, to_text(index["id"]),
+                        figure(index, '/' + field));
+  }
+  return text;
+}
+
 }  // namespace
 
 std::string metrics_text(const Json& status) {
@@ -161,7 +175,23 @@ std::string metrics_text(const Json& status) {
   }
   text += heading("page_wait_seconds", "Jobs' waits for pages from lenders or disk.", "histogram");
   for (const Json* node : up) text += wait_histogram(*node);
-  return text +
+  text += heading("node_info", "Its release, and whether it is draining.", "gauge");
+  for (const Json* node : up) {
+    text += sample("node_info", *node,
+                   fmt::format(R"(,version={},state="{}")", to_text(node->at("version")),
+                               node->at("state") == "draining" ? "draining" : "up"),
+                   1);
+  }
+  text += heading("user_borrowed_bytes", "What a user's jobs have on lenders.", "gauge");
+  for (const Json* node : up) {
+    for (const Json& user : node->value("lent_by_user", Json::array())) {
+      text += sample("user_borrowed_bytes", *node,
+                     fmt::format(R"(,uid="{:.0f}")", figure(user, "/0")), figure(user, "/1"));
+    }
+  }
+  return text + index_samples(status, "bytes", "The size of a shared index.") +
+         index_samples(status, "in_memory_bytes", "How much of it some node has in memory.") +
+         index_samples(status, "pinned_bytes", "How much of that is pinned.") +
          account_samples(up, "job_peak_bytes", "The most that a Slurm job has used.",
                          "/peak_bytes") +
          account_samples(up, "job_borrowed_bytes", "The most that it has had on lenders.",

@@ -1,12 +1,15 @@
 #include "status/status_text.h"
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 #include <algorithm>
 #include <functional>
+#include <map>
+#include <ranges>
 
 #include "config/host_list.h"
 #include "os/units.h"
+#include "status/job_list.h"
 #include "status/totals.h"
 
 namespace pagelend {
@@ -79,11 +82,19 @@ std::string troubles(const Json& status, const StatusView& view) {
     return count_of(node, view, "/faults/disk") > count_of(node, view, "/faults/remote") &&
            figure(node, "/jobs") > 0 && figure(node, "/owner/not_placed") > 0;
   };
+  const auto short_of_disk = [](const Json& node) {
+    return figure(node, "/disk/free_bytes") < figure(node, "/memory_bytes") / 4;
+  };
+  const auto other_release = [](const Json& node) {
+    return is_up(node) && node["version"] != PAGELEND_VERSION;
+  };
   return note(status, "Down", in_state("down")) + note(status, "Paused", in_state("paused")) +
          note(status, "Not answering", in_state("silent")) +
          note(status, "Draining", in_state("draining")) +
          note(status, "Cut off from part of the cluster", split) +
          note(status, "Paging mostly from disk", on_disk) +
+         note(status, "Backing store nearly full", short_of_disk) +
+         note(status, "Of another release than " PAGELEND_VERSION, other_release) +
          note(status, "Disk errors", counts("/disk/errors")) +
          note(status, "Getting packets under another key", counts("/wire/bad_key")) +
          note(status, "Getting packets of another version", counts("/wire/other_version"));
@@ -146,11 +157,30 @@ std::string node_table(const Json& status, const StatusView& view) {
   return text;
 }
 
+std::string borrower_table(const Json& status, const StatusView& view) {
+  constexpr size_t kMostNamed = 3;
+  std::multimap<double, const Json*, std::greater<>> ranked;
+  for (const Json& node : status["nodes"]) {
+    if (const double lent = figure(node, "/lent_bytes"); lent > 0) ranked.emplace(lent, &node);
+  }
+  if (ranked.empty()) return "";
+  constexpr auto kRow = "{:<16} {:>10} {:>7}  {}\n";
+  std::string text = '\n' + fmt::format(kRow, "BORROWER", "BORROWED", "LENDERS", "MOST FROM");
+  for (const auto& [lent, node] : ranked | std::views::take(view.most_nodes / 3)) {
+    std::vector<std::string> lenders;
+    for (const Json& lender : node->at("largest_lenders") | std::views::take(kMostNamed))
+      lenders.push_back(lender.value("name", "") + ' ' + size_text(figure(lender, "/bytes")));
+    text += fmt::format(kRow, node->value("name", ""), size_text(lent), figure(*node, "/lenders"),
+                        fmt::join(lenders, ", "));
+  }
+  return text;
+}
+
 }  // namespace
 
 std::string status_text(const Json& status, const StatusView& view) {
   return summary(status, view) + troubles(status, view) + shared_table(status) +
-         node_table(status, view);
+         node_table(status, view) + borrower_table(status, view) + slowest_jobs_text(status);
 }
 
 }  // namespace pagelend

@@ -9,6 +9,7 @@ struct OwnerCounters {
   uint64_t fetched_local = 0;
   uint64_t fetched_remote = 0;
   uint64_t fetched_disk = 0;
+  uint64_t fetched_at_cap = 0;  ///< Of those, by jobs that had all that they may borrow.
   uint64_t wasted_fetches = 0;  ///< The lender did not have the page.
   uint64_t rejected = 0;        ///< What the lender sent failed its check.
   uint64_t asked_again = 0;     ///< A request or its reply was lost or late.

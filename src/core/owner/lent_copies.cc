@@ -68,10 +68,13 @@ RunMask LentCopies::lost_in(uint32_t run) const {
   return pages;
 }
 
-size_t LentCopies::count_held() const {
+size_t LentCopies::count_held(std::map<Address, size_t>* by_lender) const {
   size_t pages = 0;
   for (const auto& [lender, id] : ids_) {
-    if (!lost(rows_[id]) || borrowing_.placement.plans_for(lender)) pages += rows_[id].pages;
+    if (rows_[id].pages == 0 || (lost(rows_[id]) && !borrowing_.placement.plans_for(lender)))
+      continue;
+    pages += rows_[id].pages;
+    if (by_lender != nullptr) (*by_lender)[lender.address] += rows_[id].pages;
   }
   return pages;
 }

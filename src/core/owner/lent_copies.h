@@ -34,8 +34,8 @@ class LentCopies {
   size_t size() const { return size_; }
   /// Those whose lender is not lost.
   size_t count_usable() const;
-  /// Those too whose lender is lost, but still a member.
-  size_t count_held() const;
+  /// Those too whose lender is lost, but still a member. It also adds them to `by_lender`.
+  size_t count_held(std::map<Address, size_t>* by_lender = nullptr) const;
   /// Without those that have been written off.
   size_t count_claimed() const;
   /// Gives up about this many of the copies whose room the plan could give to another job: all

@@ -304,6 +304,7 @@ void OwnedSet::arrived(PageIndex index, const Fetched& fetched, Urgency urgency)
     if (fetched.outcome == Outcome::remote) plentiful_at_ = borrowing_.context.now();
     duplicates_.suspect(index);
   }
+  if (fetched.outcome == Outcome::disk && allowed_.is_tight()) ++borrowing_.counters.fetched_at_cap;
   if (fetched.outcome == Outcome::disk && urgency == Urgency::fault) {
     // A job that has all that it may have is not short of lenders.
     if (!fetches_.choice().worth_refilling() || allowed_more() < kRunPages) return;

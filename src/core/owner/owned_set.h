@@ -54,7 +54,9 @@ class OwnedSet : public PrivateSet,
   bool awaits_news_of(const Peer& lender) {
     return copies_.size() > 0 && copies_.count_at(lender) == 0 && recount_.may_explain_strays();
   }
-  size_t held_pages() const { return copies_.count_held(); }
+  size_t held_pages(std::map<Address, size_t>* by_lender) const {
+    return copies_.count_held(by_lender);
+  }
   bool wants_replicas_of(const Peer& lender) const { return copies_.names(lender); }
 
   /// Once an epoch: renews leases and, if idle memory is short, frees copies of resident pages.

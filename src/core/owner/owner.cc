@@ -96,9 +96,9 @@ void Owner::move_away(const Peer& far, const std::vector<Peer>& nearer) {
   }
 }
 
-size_t Owner::lent_pages() const {
+size_t Owner::lent_pages(std::map<Address, size_t>* by_lender) const {
   size_t pages = 0;
-  for (const auto& [id, set] : sets_) pages += set->held_pages();
+  for (const auto& [id, set] : sets_) pages += set->held_pages(by_lender);
   return pages;
 }
 

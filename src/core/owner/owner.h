@@ -27,8 +27,8 @@ class Owner : public SetOpener {
   Borrowing& borrowing() { return borrowing_; }
   Refill& refill() { return refill_; }
   const OwnerCounters& counters() const { return borrowing_.counters; }
-  /// Private pages that lenders are believed to have.
-  size_t lent_pages() const;
+  /// Private pages that lenders are believed to have. It also adds them to `by_lender`.
+  size_t lent_pages(std::map<Address, size_t>* by_lender = nullptr) const;
 
  private:
   friend class OwnedSet;

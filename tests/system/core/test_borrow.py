@@ -27,6 +27,19 @@ def test_a_heap_is_held_to_its_limit(make_site, work, asked, limit):
     assert report["borrow_limit_bytes"] == limit * MIB and report["faults"]["disk"] > 0
 
 
+def test_reads_of_a_job_at_its_limit_are_counted_apart(start_cluster):
+    cluster = start_cluster(2, memory="32M", disk="none")
+    capped = [cluster.program, "run", *cluster.target(0), "--borrow", "0", "--", *heap_command(48)]
+    with heap_job(capped) as job:
+        job.check()
+    counts = wait_for(lambda: cluster.nodes()[0].get("owner"), "the node's counts")
+    assert counts["fetched_at_cap"] == counts["fetched_disk"] > 0
+    with heap_job(cluster.job(0, heap_command(96))) as job:
+        job.check()
+    later = wait_for(lambda: cluster.nodes()[0].get("owner"), "the node's counts")
+    assert later["fetched_disk"] > later["fetched_at_cap"] == counts["fetched_at_cap"]
+
+
 def test_a_slurm_jobs_steps_share_its_limit_even_if_one_asks_for_more(make_site):
     site = make_site(3, memory="32M")
     step = {**os.environ, "SLURM_JOB_ID": "7", "PAGELEND_SLURM_BORROW": "8M"}

@@ -73,6 +73,7 @@ def test_the_metrics_are_well_formed_and_true(start_cluster):
     labels = f'{{node="node0",slurm_id="7",uid="{os.geteuid()}"}}'
     peak, borrowed = (int(values[f"job_{name}_bytes{labels}"]) for name in ("peak", "borrowed"))
     assert peak > 48 << 20 and borrowed > 8 << 20 and f"job_lost_seconds{labels}" in values
+    assert values['store_free_bytes{node="node0"}'] > 0
     logged = f"peak_bytes={peak} borrowed_bytes="
     wait_for(lambda: logged in cluster.log(0), "the log's line")
     for name in re.findall(r"pagelend_\w+", ALERTS.read_text()):
@@ -90,12 +91,17 @@ def test_the_live_page_lists_jobs_and_their_commands_stay_text(start_cluster, br
     cluster = start_cluster(3, memory="32M", disk="none")
     (work / "<img><b>").symlink_to("/usr/bin/env")
     marked = [work / "<img><b>", "PATIENT=17", *heap_command(48)]
-    with heap_job(cluster.job(1, marked)), monitor(cluster) as url:
+    with heap_job(cluster.job(1, marked)) as job, monitor(cluster) as url:
         browser.get(url)
         jobs = browser.find_element(By.ID, "job-list")
         wait_for(lambda: "<img><b>" in jobs.text, "the job's row")
         assert "PATIENT" not in jobs.text
         assert "MiB" in jobs.text and not jobs.find_elements(By.CSS_SELECTOR, "img, b")
+        borrowers = browser.find_element(By.ID, "borrowers")
+        row = r"node1 [\d.]+ MiB [12] node[02] [\d.]+ MiB"
+        wait_for(lambda: job.check() or re.match(row, borrowers.text), "the borrower's row")
+        series = f'pagelend_user_borrowed_bytes{{node="node1",uid="{os.geteuid()}"}} '
+        wait_for(lambda: re.search(re.escape(series) + "[1-9]", scrape(url)), "the user's series")
 
 
 def test_the_live_page_follows_the_cluster(start_cluster, browser):
