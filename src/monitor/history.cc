@@ -48,7 +48,10 @@ void History::add(Json status, Time now) {
   if (samples_.size() > kMaxSamples) samples_.pop_front();
   jobs_ = job_list(status);
   // The page has no login.
-  for (Json& job : jobs_) job["command"] = public_part_of(job["command"].get<std::string>());
+  for (Json& job : jobs_) {
+    job["command"] = public_part_of(job["command"].get<std::string>());
+    job.erase("advice");
+  }
   latest_ = std::move(status);
   latest_time_ = now;
 }

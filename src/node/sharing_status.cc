@@ -46,7 +46,8 @@ Json directory_status(const Directory& directory, const Epochs& epochs) {
 }
 
 // A survey has hundreds of statuses, which would take long to parse. No string has a bare quote,
-// and keys are sorted, so a job's user follows its command.
+// and keys are sorted, so a job's user follows its command, and its advice, which has programs'
+// paths.
 std::string status_for_user(std::string status, uid_t user) {
   constexpr std::string_view kLabel = R"("label":")";
   for (size_t at = 0; (at = status.find(kLabel, at)) != std::string::npos;) {
@@ -54,15 +55,25 @@ std::string status_for_user(std::string status, uid_t user) {
     const uint64_t owner = std::strtoull(&status[at], nullptr, 10);
     if (owner != user && owner != Label::kAllUsers) status.erase(at, string_at(status, at).size());
   }
+  const auto is_foreign = [&](size_t in_job) {
+    constexpr std::string_view kUser = R"("uid":)";
+    const size_t owner = status.find(kUser, in_job);
+    return owner == std::string::npos ||
+           std::strtoull(&status[owner + kUser.size()], nullptr, 10) != user;
+  };
   constexpr std::string_view kCommand = R"("command":")";
-  constexpr std::string_view kUser = R"("uid":)";
   for (size_t at = 0; (at = status.find(kCommand, at)) != std::string::npos;) {
     at += kCommand.size();
     const std::string_view command = string_at(status, at);
-    const size_t owner = status.find(kUser, at + command.size());
-    if (owner == std::string::npos ||
-        std::strtoull(&status[owner + kUser.size()], nullptr, 10) != user)
+    if (is_foreign(at + command.size()))
       status.replace(at, command.size(), public_part_of(command));
+  }
+  constexpr std::string_view kAdvice = R"("advice":[)";
+  for (size_t at = 0; (at = status.find(kAdvice, at)) != std::string::npos;) {
+    size_t end = at += kAdvice.size();
+    while (end < status.size() && status[end] != ']')
+      end += status[end] == '"' ? string_at(status, end + 1).size() + 2 : 1;
+    if (is_foreign(end)) status.erase(at, end - at);
   }
   return status;
 }

@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "admin/job_facts.h"
+#include "node/sharing_status.h"
 #include "status/cluster_status.h"
 #include "status/metrics.h"
 #include "status/status_text.h"
@@ -51,6 +52,17 @@ TEST(StatusText, NamesBorrowersTheirLendersAndTheSlowestJobs) {
   EXPECT_THAT(text, Not(ContainsRegex("recovered|\033")));
   EXPECT_THAT(text, HasSubstr("Backing store nearly full: 2 (c)\n"));
   EXPECT_THAT(text, HasSubstr("Of another release than " PAGELEND_VERSION ": 2 (c)\n"));
+}
+
+TEST(StatusForUser, HasNoAdviceForOtherUsersJobs) {
+  const std::vector<std::string> advice{R"(allow-lines /patient17/x],"uid":7\)", "more"};
+  Json status;
+  for (const uid_t user : {0, 7, 8})
+    status["job_list"].push_back(JobFacts{.uid = user, .advice = advice}.with_advice());
+  const Json seen = Json::parse(status_for_user(to_text(status), 7))["job_list"];
+  EXPECT_EQ(seen[0]["advice"], Json::array());
+  EXPECT_EQ(seen[1], status["job_list"][1]);
+  EXPECT_EQ(seen[2]["advice"], Json::array());
 }
 
 TEST(Metrics, TellOfStoresDrainsReleasesUsersAndIndexes) {
