@@ -20,11 +20,9 @@ std::string with_margin(uint64_t bytes) {
 std::string cause_of(Bound bound, uint64_t away) {
   switch (bound) {
     case Bound::link:
-      return "Its node's link is full: a quicker one would help, and more threads or nodes would "
-             "not";
+      return "Its node's link is full: a quicker one would help, and more nodes would not";
     case Bound::disk_writes:
-      return "It waits for its node's disk, to which each changed page is written: a quicker disk "
-             "would help, and more threads or nodes would not";
+      return "Its node's disk is busy writing: a quicker one would help, and more nodes would not";
     case Bound::idle_memory:
       return "Its pages come from disk, since the cluster has no memory to lend: more idle nodes "
              "would help";
@@ -51,7 +49,6 @@ Bound what_binds(const Symptoms& job) {
 }
 
 std::string remedy_for(Bound bound, uint64_t used, uint64_t resident) {
-  if (bound == Bound::nothing) return {};
   if (bound == Bound::index)
     return "It has mapped a file that does not fit and is no index: 'pagelend seal FILE' or "
            "'pagelend run --index FILE' would help";

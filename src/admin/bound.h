@@ -53,7 +53,7 @@ struct Symptoms {
 Bound what_binds(const Symptoms& job);
 
 /// What would help a job that uses this many bytes, and has some of them on its node. It is one or
-/// two sentences, without the last full stop, and empty for `nothing`.
+/// two sentences, without the last full stop. Something binds it.
 std::string remedy_for(Bound bound, uint64_t used, uint64_t resident);
 
 }  // namespace pagelend

@@ -147,16 +147,10 @@ std::vector<pid_t> Job::pids() const {
   return pids;
 }
 
-void Job::count_programs() {
-  std::vector<ProgramCosts::Sample> samples;
-  for (const auto& [number, process] : processes_) {
-    if (process->pid() != 0) samples.push_back(process->take_sample());
-  }
-  costs_.add(samples, parts_.status.distinct_pages().now);
-}
-
 Timeline::Phase Job::progress() {
-  count_programs();
+  std::vector<ProgramCosts::Sample> samples;
+  for (const auto& [number, process] : processes_) samples.push_back(process->take_sample());
+  costs_.add(samples, parts_.status.distinct_pages().now);
   const PagingCounters& counters = parts_.status.counters();
   std::vector<pid_t> timed = pids();
   timed.resize(std::min(timed.size(), kMostTimed));
@@ -164,6 +158,9 @@ Timeline::Phase Job::progress() {
   const auto seconds = [](Duration time) { return std::chrono::duration<double>(time).count(); };
   const auto real = [](uint64_t number) { return static_cast<double>(number); };
   const double page_seconds = 8 * kPageBytes / node_.link_speed;
+  // Until its first eviction it has fitted, even while its charge lags behind its growth.
+  const bool has_evicted =
+      counters.evicted_clean + counters.evicted_dirty + counters.evicted_zero > 0;
   const PagingCounters& on_node = node_.counters.paging;
   return {
       .wall = seconds(node_.loop.timers().now() - history_.started()),
@@ -180,7 +177,7 @@ Timeline::Phase Job::progress() {
       .written = real(parts_.scratch.counters().stored_pages),
       .refaults = parts_.status.refaults.count(),
       .depths = parts_.status.refaults.depths(),
-      .touched = real(parts_.status.touched_pages() * kPageBytes),
+      .touched = has_evicted ? real(parts_.status.touched_pages() * kPageBytes) : 0,
       .resident = real(parts_.quota.held() * kPageBytes),
       .shortage = shortage(),
       .wants_index = files_.has_overflowed()};
@@ -439,7 +436,7 @@ void Job::reap() {
   for (const uint64_t number : std::exchange(ended_, {})) {
     bool has_lanes = false;
     if (const auto ended = processes_.extract(number)) {
-      if (ended.mapped()->pid() != 0) costs_.add({{ended.mapped()->take_sample()}}, 0);
+      costs_.add({{ended.mapped()->take_sample()}}, 0);
       has_lanes = ended.mapped()->has_lanes();
       ended.mapped()->note_core();
       held_userfaults_.let_go(ended.mapped()->userfault_fd());

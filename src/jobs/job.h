@@ -90,7 +90,6 @@ class Job final : Process::Family {
   std::vector<pid_t> pids() const;
   Timeline::Phase progress();
   Bound shortage() const;
-  void count_programs();
   void heed_entered_cgroups();
   void finish_if_due();
   void send_report();

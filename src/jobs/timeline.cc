@@ -95,7 +95,7 @@ void Timeline::update() {
 }
 
 void Timeline::judge(const Phase& latest, double lost) {
-  constexpr double kFadeSeconds = 3;
+  constexpr double kFadeSeconds = 1;
   const double kept = std::exp(-latest.wall / kFadeSeconds);
   for (const auto sum : kSums) lately_.*sum = lately_.*sum * kept + latest.*sum;
   lost_lately_ = lost_lately_ * kept + lost;

@@ -20,23 +20,17 @@ std::string paging_lines(const nlohmann::json& report) {
   const uint64_t disk = report["faults"]["disk"];
   if (remote + disk == 0) return {};
   const uint64_t parts = report.value("/lines/fetched"_json_pointer, uint64_t{0});
-  std::string lines = fmt::format(
+  return fmt::format(
       "pagelend: {} pages{} came from other nodes and {} from disk, in a run of {:.1f} s.\n"
-      "pagelend: Threads waited {} in all: median {}, p99 {}, longest {}.\n",
+      "pagelend: Threads waited {} in all: median {}, p99 {}, longest {}.\n"
+      "pagelend: It had {} on its node, and used {}{}.\n",
       remote - parts, parts > 0 ? fmt::format(" and {} lines", parts) : "", disk,
       report["wall_s"].get<double>(), time_of(waits["total"]), time_of(waits["p50"]),
-      time_of(waits["p99"]), time_of(waits["max"]));
-  const uint64_t touched = report["peak_touched_bytes"];
-  const uint64_t resident = report["peak_resident_bytes"];
-  if (touched > resident) {
-    const uint64_t first_reads = report["first_reads"];
-    lines += fmt::format(
-        "pagelend: It had {} of the {} that it used. With all of it, {}% of those "
-        "pages would not have been fetched.\n",
-        format_size(resident), format_size(touched),
-        100 * (remote + disk - std::min(first_reads, remote + disk)) / (remote + disk));
-  }
-  return lines;
+      time_of(waits["p99"]), time_of(waits["max"]), format_size(report["peak_resident_bytes"]),
+      format_size(report["peak_touched_bytes"]),
+      report.contains("lost_s")
+          ? fmt::format(". It lost about {:.1f} s", report["lost_s"].get<double>())
+          : "");
 }
 
 // From a minute on, it is written as Slurm's --time is.
@@ -73,10 +67,11 @@ std::string program_lines(const nlohmann::json& programs) {
 }
 
 std::string remedy_line(const nlohmann::json& report, std::string_view prefix = {}) {
-  const std::string remedy = remedy_for(report.value("bound_by", Bound::nothing),
-                                        report.value("peak_touched_bytes", uint64_t{0}),
-                                        report.value("peak_resident_bytes", uint64_t{0}));
-  return remedy.empty() ? "" : fmt::format("{}{}.\n", prefix, remedy);
+  const Bound bound = report.value("bound_by", Bound::nothing);
+  if (bound == Bound::nothing) return {};
+  return fmt::format(
+      "{}{}.\n", prefix,
+      remedy_for(bound, report.at("peak_touched_bytes"), report.at("peak_resident_bytes")));
 }
 
 }  // namespace
@@ -93,12 +88,12 @@ std::string explanation_of_job(const nlohmann::json& report) {
   const auto size = [&](const char* field) { return report.value(field, uint64_t{0}); };
   const std::string programs =
       program_lines(report.value("largest_programs", nlohmann::json::array()));
-  if (size("peak_touched_bytes") > size("peak_resident_bytes") ||
-      report.value("bound_by", Bound::nothing) != Bound::nothing) {
+  const Bound bound = report.value("bound_by", Bound::nothing);
+  if (size("peak_touched_bytes") > size("peak_resident_bytes") || bound != Bound::nothing) {
     text += fmt::format("It used {}, and had up to {} on its own node.\n",
                         format_size(size("peak_touched_bytes")),
                         format_size(size("peak_resident_bytes")));
-    if (report.contains("lost_s")) {
+    if (report.contains("lost_s") && bound != Bound::index) {
       text += fmt::format("It borrowed up to {}, and lost about {} to paging.\n",
                           format_size(size("peak_borrowed_bytes")), clock_text(report["lost_s"]));
     }

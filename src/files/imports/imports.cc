@@ -112,7 +112,8 @@ void Imports::note_unsealed() {
   if (status_.counters().evicted_dirty * kPageBytes < kWorthSealingBytes) return;
   for (size_t each = 0; each < slots_->imports(); ++each) {
     const OfferedFile& file = slots_->import(each).file();
-    if (!file.why_unsealed.empty() && file.bytes() >= kWorthSealingBytes)
+    const bool is_its_own = file.status.st_mtime > started_;
+    if (!is_its_own && !file.why_unsealed.empty() && file.bytes() >= kWorthSealingBytes)
       status_.note(sealing_advice(file));
   }
 }

@@ -82,6 +82,7 @@ class Imports final : public SetOpener, public Slots::Reads {
   /// Copying a descriptor waits for a process that is in exec.
   MappingLock copying_{MappingLock::kLongPatience};
   bool is_closed_ = false;
+  time_t started_ = time(nullptr);
   std::multimap<Time, std::function<void()>> deadlines_;
   Timer pass_deadlines_{timers_, [this] { pass_deadlines(); }};
   Lifetime lifetime_;

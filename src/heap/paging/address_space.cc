@@ -224,13 +224,13 @@ void AddressSpace::share_chunk(AddressSpace& parent, const Chunk& model, const C
         std::ranges::count_if(copy.pages, [](Page page) { return page.touched; }));
   }
   shared_chunks_[copy.id] = pages;
-  status_.add_duplicates(*pages);
+  status_.add_distinct(-*pages);
 }
 
 void AddressSpace::unshare_chunk(const Chunk& chunk) {
   if (!chunk.is_forked) return;
   const auto shared = shared_chunks_.extract(chunk.id);
-  if (shared && shared.mapped().use_count() > 1) status_.add_duplicates(-*shared.mapped());
+  if (shared && shared.mapped().use_count() > 1) status_.add_distinct(*shared.mapped());
 }
 
 void AddressSpace::count_forked(PageRef page) {

@@ -55,12 +55,15 @@ class JobStatus {
   std::function<void(const std::string&)> warn = [](const std::string&) {};
 
   /// Touched pages are those that would be resident with unlimited memory, in each process that has
-  /// them. What relatives by fork share is one distinct page, and the others are its duplicates.
+  /// them. What relatives by fork share is one distinct page.
   void add_touched(ptrdiff_t pages) {
     touched_ += static_cast<size_t>(pages);
     add_distinct(pages);
   }
-  void add_duplicates(ptrdiff_t pages) { add_distinct(-pages); }
+  void add_distinct(ptrdiff_t pages) {
+    distinct_.add(pages);
+    if (joint_touched_) joint_touched_->add(pages);
+  }
   size_t touched_pages() const { return touched_; }
   const Tally& distinct_pages() const { return distinct_; }
   /// The distinct ones also count in `joint` from now on, unless that is null.
@@ -81,11 +84,6 @@ class JobStatus {
   std::function<bool()> must_await_disk = [] { return false; };
 
  private:
-  void add_distinct(ptrdiff_t pages) {
-    distinct_.add(pages);
-    if (joint_touched_) joint_touched_->add(pages);
-  }
-
   PagingCounters& node_counters_;
   std::function<void(const std::string&)> fail_;
   kept::Id record_;

@@ -461,6 +461,12 @@ def test_the_report_says_when_sealing_a_file_that_was_read_would_have_helped(run
     assert any("seal" in note and "/copy" in note for note in report["notes"])
 
 
+def test_a_file_that_the_job_has_written_is_not_worth_sealing(run):
+    written = "import time; os.utime(copy, (time.time() + 2,) * 2)\n"
+    report = run(written + "fd = os.open(copy, os.O_RDONLY)\n" + READ_ALL + "check(16, 0, size)")
+    assert report["evictions"]["dirty"] > 0 and not any("seal" in note for note in report["notes"])
+
+
 def test_a_read_replaces_what_a_raw_call_has_freed(run_served, built_program):
     report = run_served(
         f"""

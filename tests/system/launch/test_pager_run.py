@@ -62,7 +62,7 @@ def test_summary_on_a_terminal(cluster, scenarios):
     command = cluster.job(0, [scenarios, "overflow"])
     subprocess.run(command, stderr=theirs, stdout=subprocess.DEVNULL, timeout=TIMEOUT, check=True)
     summary = os.read(ours, 4096).decode()
-    assert "pages came from other nodes" in summary and "With all of it" in summary
+    assert "pages came from other nodes" in summary and "It lost about" in summary
 
 
 @pytest.mark.parametrize("by", ["option", "slurm"])

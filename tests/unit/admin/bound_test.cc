@@ -9,7 +9,6 @@ constexpr uint64_t kMiB = 1U << 20U;
 
 TEST(Bound, NothingBindsAJobThatLosesLittleOnABusyNode) {
   EXPECT_EQ(what_binds({.lost = 0.2, .writing = 1, .link = 1, .written = 0.5}), Bound::nothing);
-  EXPECT_EQ(remedy_for(Bound::nothing, 2 * kMiB, kMiB), "");
 }
 
 TEST(Bound, SlowReadsAreBlamedOnWhatKeepsItFromBorrowing) {
