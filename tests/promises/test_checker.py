@@ -249,6 +249,23 @@ def test_a_file_that_went_back_is_named_but_excuses_nothing(excess_mb, notes, br
 
 
 @pytest.mark.parametrize(
+    ("node", "began", "notes", "named"),
+    [
+        (0, 2, LOST_FILE, True),
+        (1, 2, LOST_FILE, False),
+        (0, 4, LOST_FILE, False),
+        (0, 2, {}, False),
+    ],
+)
+def test_so_is_the_file_of_a_job_beside_it(node, began, notes, named):
+    report = {"limit_bytes": 16 * MB, "peak_unpaged_bytes": MB, "peak_excess_bytes": MB}
+    job = {"node": 0, "began": 1, "t": 3, "command": ["x"], "report": report}
+    other = {"node": node, "began": began, "t": 5, "report": report | notes}
+    jobs.check_excess(job, Excuses([]), verdict := Verdict(), [other])
+    assert verdict.broken[MEMORY][0].endswith(jobs.BY_FILE) == named
+
+
+@pytest.mark.parametrize(
     ("kind", "unpaged_mb", "excess", "broken"),
     [
         ("loss", 12, 0, []),

@@ -16,7 +16,7 @@ def check(record):
     excuses = Excuses(faults + record.events("part"))
     jobs = record.events("job")
     for job in jobs:
-        check_job(record, job, excuses, verdict)
+        check_job(record, job, excuses, verdict, [each for each in jobs if each is not job])
     verdict.require(not jobs or verdict.counts["jobs finished"], EVIDENCE, "no job finished")
     for path in sorted(record.volumes.iterdir()):
         model = VolumeModel(int(path.name), excuses, verdict)

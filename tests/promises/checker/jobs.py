@@ -204,16 +204,22 @@ def check_ended_orphan(job, excuses, verdict):
     verdict.require(excused, ONLY_SPEED, f"the child that {name_of(job)} left was ended")
 
 
-def cause_of_excess(job, excuses):
-    """It changes no verdict, but the quick form takes BY_FILE for an open bug."""
-    report = job["report"]
-    has_file = any(re.search(KERNELS_FILE, note) for note in report.get("notes", ()))
-    if has_file and report["peak_excess_bytes"] <= report["peak_unpaged_bytes"]:
+def cause_of_excess(job, excuses, others):
+    """It changes no verdict, but the quick form takes BY_FILE for an open bug. A report has its
+    node's excess too, so the file may be a neighbour's."""
+    beside = [each for each in others if each["began"] <= job["t"] and job["began"] <= each["t"]]
+    with_files = sum(
+        each["report"]["peak_unpaged_bytes"]
+        for each in (job, *beside)
+        if each["node"] == job["node"]
+        if any(re.search(KERNELS_FILE, note) for note in each["report"].get("notes", ()))
+    )
+    if with_files and job["report"]["peak_excess_bytes"] <= with_files:
         return BY_FILE
     return BY_STOP if excuses.kinds(job["node"], job["began"], job["t"]) & STOPS else ""
 
 
-def check_excess(job, excuses, verdict):
+def check_excess(job, excuses, verdict, others=()):
     """Any excess breaks a promise. Unless a pause of the node, or a charge for memory that is left
     to the kernel, explains it, that is the promise about memory itself."""
     report = job["report"]
@@ -221,7 +227,7 @@ def check_excess(job, excuses, verdict):
     stopped = excuses.kinds(job["node"], job["began"], job["t"]) & set(STALLS)
     unpaged = report["peak_unpaged_bytes"] > UNCHARGED_BYTES and excess <= limit * 3 / 8
     what = f"{name_of(job)} was {excess} bytes over its {limit} for a while"
-    what += cause_of_excess(job, excuses)
+    what += cause_of_excess(job, excuses, others)
     verdict.require(not excess, NO_EXCESS if stopped or unpaged else MEMORY, what)
 
 
@@ -257,7 +263,7 @@ def check_report(job, verdict):
         verdict.require(misses == 0, OWN_DEMAND, f"{who} fits, but missed {misses} pages")
 
 
-def check_job(record, job, excuses, verdict):
+def check_job(record, job, excuses, verdict, others=()):
     if job.get("meddles"):
         for name in set(re.findall(r"meddled with (\S+)\n", job["said"])):
             verdict.counts[f"jobs that meddled with {name}"] += 1
@@ -271,7 +277,7 @@ def check_job(record, job, excuses, verdict):
         check_sleep(job, excuses, verdict)
     if "faults" in job["report"]:
         check_report(job, verdict)
-        check_excess(job, excuses, verdict)
+        check_excess(job, excuses, verdict, others)
     if job["status"] != 0:
         check_failure(job, excuses, verdict)
         return
