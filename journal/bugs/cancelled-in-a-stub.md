@@ -27,5 +27,6 @@ That left a program that turns asynchronous cancelling on, and then calls `madvi
 
 The agent's handler stands before glibc's for signal 32, and jumps there without a frame. Anywhere else in a stub or the agent it sets a timer of 1 ms, whose signal it passes off as the first.
 So a wait for a mutex that inherits priority can no longer be cancelled. The program's own handlers are not wrapped: `pthread_exit` in one still skips destructors, and POSIX does not allow that either.
+Nor does it allow `execve` there. That hook opens the signals inside the agent, so a thread that only repeats a failing one is seldom met elsewhere: 100 cancels took over a minute.
 
 **Test.** `test_a_cancelled_thread_runs_its_destructors[anywhere]`.

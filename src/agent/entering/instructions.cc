@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <array>
 #include <cstring>
+#include <functional>
 #include <string_view>
 
 namespace pagelend::agent {
@@ -120,6 +121,15 @@ class Reader {
   Instruction found_;
 };
 
+// mold puts zeros between functions. Up to where the next may start, they count as one instruction.
+Instruction decode_or_skip(Code code) {
+  constexpr size_t kAlignment = 16;
+  const size_t bytes = kAlignment - reinterpret_cast<uintptr_t>(code.data()) % kAlignment;
+  if (bytes > code.size() || std::ranges::any_of(code.first(bytes), std::identity()))
+    return decode(code);
+  return {.bytes = static_cast<uint8_t>(bytes), .flow = Flow::leaves};
+}
+
 // A stripped program does not say where its instructions start. But one starts in any 15 bytes, so
 // all 15 readings are followed, until the only one that is left must be the true one. This gives
 // where that is, for the last stretch before `at` that has nothing but instructions.
@@ -132,7 +142,7 @@ size_t sure_start(Code section, size_t at) {
   for (uint32_t readings = place == 0 ? 1 : kAnywhere; place < at; ++place, readings >>= 1U) {
     if ((readings & 1U) == 0) continue;
     if (readings == 1) sure = std::min(sure, place);
-    const size_t bytes = decode(section.subspan(place)).bytes;
+    const size_t bytes = decode_or_skip(section.subspan(place)).bytes;
     if (bytes == 0 && readings == 1) sure = at + 1;
     readings |= bytes == 0 && readings == 1 ? kAnywhere << 1U : 1U << bytes;
   }
@@ -202,7 +212,7 @@ bool allows_cancelling(Code section, size_t from, size_t at) {
     const std::optional<size_t> called = called_at(section, from);
     if (called && from > at) return before && *called - *before - 1 < kNeighbourBytes;
     if (called) before = called;
-    bytes = decode(section.subspan(from)).bytes;
+    bytes = decode_or_skip(section.subspan(from)).bytes;
   }
   return false;
 }
@@ -224,7 +234,7 @@ std::optional<Site> site_at(Code section, size_t at) {
   size_t place = sure;
   for (Instruction next; place < at; place += next.bytes) {
     const Code code = section.subspan(place);
-    next = decode(code);
+    next = decode_or_skip(code);
     registers.follow(code, next);
     if (next.bytes >= kJumpBytes) site.movable_bytes = at - place;
     // A byte of padding and the function behind it can read as one `add`.

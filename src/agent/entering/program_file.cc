@@ -3,6 +3,8 @@
 #include <fcntl.h>
 #include <sys/mman.h>
 
+#include <ranges>
+
 namespace pagelend::agent {
 namespace {
 
@@ -36,6 +38,7 @@ ProgramFile::ProgramFile(const char* path) {
   sys(SYS_close, file);
   if (!failed(start)) bytes_ = {reinterpret_cast<const uint8_t*>(start), static_cast<size_t>(size)};
   header_ = value_at<Elf64_Ehdr>(bytes_, 0);
+  relocations_ = content_of(section_named(".rela.dyn"));
 }
 
 ProgramFile::~ProgramFile() { sys(SYS_munmap, bytes_.data(), bytes_.size()); }
@@ -60,6 +63,22 @@ Code ProgramFile::constants_at(uintptr_t address) const {
     }
   }
   return {};
+}
+
+// Linkers put the relative ones first, in the order of their places.
+uintptr_t ProgramFile::pointer_at(const Elf64_Shdr& section, size_t offset) const {
+  const uintptr_t place = section.sh_addr + offset;
+  const auto entry = [this](size_t index) {
+    return value_at<Elf64_Rela>(relocations_, index * sizeof(Elf64_Rela));
+  };
+  const auto is_earlier = [&](size_t index) {
+    return entry(index).r_info == R_X86_64_RELATIVE && entry(index).r_offset < place;
+  };
+  const auto all = std::views::iota(size_t{0}, relocations_.size() / sizeof(Elf64_Rela));
+  const Elf64_Rela found = entry(std::ranges::partition_point(all, is_earlier) - all.begin());
+  return found.r_info == R_X86_64_RELATIVE && found.r_offset == place
+             ? found.r_addend
+             : value_at<uintptr_t>(content_of(section), offset);
 }
 
 Elf64_Shdr ProgramFile::section_named(std::string_view name) const {
@@ -104,21 +123,35 @@ void ProgramFile::visit_frames(Visitor visit) const {
   }
 }
 
-// The table has had this form since Go 1.18. From 1.26 on, the start of the code is not in it.
+// It has had this form since Go 1.18. In a program that can lie at any address, the C compiler's
+// linker may have merged it into another section.
+Elf64_Shdr ProgramFile::table_of_go() const {
+  // Go 1.20 has set the lowest bit.
+  constexpr uint64_t kHead = 0x0801'0000'ffff'fff0;
+  Elf64_Shdr rest = section_named(".gopclntab");
+  if (rest.sh_size == 0 && section_named(".go.buildinfo").sh_size != 0)
+    rest = section_named(".data.rel.ro");
+  for (; content_of(rest).size() >= sizeof kHead; rest.sh_size -= sizeof kHead) {
+    if ((value_at<uint64_t>(content_of(rest), 0) & ~uint64_t{1}) == kHead) return rest;
+    rest.sh_addr += sizeof kHead;
+    rest.sh_offset += sizeof kHead;
+  }
+  return {};
+}
+
+// From Go 1.26 on, the start of the code is not in the table.
 void ProgramFile::visit_functions_of_go(Visitor visit) const {
-  constexpr uint32_t kMagicOf118 = 0xfffffff0;
-  constexpr uint32_t kMagicOf120 = 0xfffffff1;
   constexpr size_t kCountAt = 8;
   constexpr size_t kStartAt = 24;
   constexpr size_t kListAt = 64;
   constexpr size_t kStartInModuleAt = 176;
   constexpr size_t kEntryBytes = 8;
-  const Code table = content_of(section_named(".gopclntab"));
-  const auto magic = value_at<uint32_t>(table, 0);
-  auto start = value_at<uintptr_t>(table, kStartAt);
-  if (start == 0)
-    start = value_at<uintptr_t>(content_of(section_named(".go.module")), kStartInModuleAt);
-  if (start == 0 || (magic != kMagicOf118 && magic != kMagicOf120)) return;
+  const Elf64_Shdr place = table_of_go();
+  const Code table = content_of(place);
+  if (table.empty()) return;
+  uintptr_t start = pointer_at(place, kStartAt);
+  if (start == 0) start = pointer_at(section_named(".go.module"), kStartInModuleAt);
+  if (start == 0) return;
   const Code list = from(table, value_at<size_t>(table, kListAt));
   const size_t count = std::min(value_at<size_t>(table, kCountAt), list.size() / kEntryBytes);
   for (size_t at = 0; at < count * kEntryBytes; at += kEntryBytes) {

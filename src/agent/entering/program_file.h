@@ -30,8 +30,11 @@ class ProgramFile {
 
   size_t sections() const { return header_.e_shnum; }
   Elf64_Shdr section(size_t index) const;
+  Elf64_Shdr section_named(std::string_view name) const;
   /// From there to the end of its section, if that holds constants and no code.
   Code constants_at(uintptr_t address) const;
+  /// The address that the program will find at that offset of a section.
+  uintptr_t pointer_at(const Elf64_Shdr& section, size_t offset) const;
 
   /// Visits what the file says is a function: by its entry, its tables for unwinding, its symbols
   /// and Go's table. A range is empty if only its start is known.
@@ -49,13 +52,14 @@ class ProgramFile {
   };
 
   Code content_of(const Elf64_Shdr& section) const;
-  Elf64_Shdr section_named(std::string_view name) const;
   void visit_functions(Visitor visit) const;
   void visit_frames(Visitor visit) const;
+  Elf64_Shdr table_of_go() const;
   void visit_functions_of_go(Visitor visit) const;
 
   Code bytes_;
   Elf64_Ehdr header_{};
+  Code relocations_;
 };
 
 }  // namespace pagelend::agent

@@ -12,6 +12,7 @@ constexpr size_t kBits = 64;
 constexpr uint8_t kCall = 0xe8;
 constexpr uint8_t kJump = 0xe9;
 constexpr uint8_t kShortJump = 0xeb;
+constexpr uint8_t kLea = 0x8d;
 
 /// `code` is one instruction without its prefixes.
 std::optional<ptrdiff_t> distance_of_branch(Code code, Instruction::Flow flow) {
@@ -29,11 +30,50 @@ bool is_call(Code code) {
 
 bool is_pop(Code code) { return (code[decode(code).opcode_at] & 0xf8U) == 0x58; }
 
+/// Those of an instruction that has a ModRM byte, as the numbers of registers.
+struct Operands {
+  Operands(Code code, Instruction instruction) : opcode(code[instruction.opcode_at]) {
+    const unsigned prefix = instruction.opcode_at > 0 ? code[instruction.opcode_at - 1] : 0;
+    const unsigned rex = (prefix & 0xf0U) == 0x40 ? prefix : 0;
+    const unsigned both = value_at<uint8_t>(code, instruction.opcode_at + 1);
+    named = (rex & 4U) << 1U | (both >> 3U & 7U);
+    if (both >= 0xc0) other = (rex & 1U) << 3U | (both & 7U);
+  }
+
+  bool loads() const { return opcode == 0x8b || opcode == kLea; }
+  /// A `mov`, a `xor`, or arithmetic with a constant.
+  bool changes_other() const {
+    return opcode == 0x89 || opcode == 0x31 || opcode == 0x81 || opcode == 0x83;
+  }
+  bool calls_or_jumps() const { return opcode == 0xff && (named == 2 || named == 4); }
+
+  uint8_t opcode;
+  unsigned named = 0;
+  /// Nothing if it is in memory.
+  std::optional<unsigned> other;
+};
+
+/// Whether the code soon goes to the address that a register holds now.
+bool is_called(Code code, unsigned name) {
+  constexpr int kMostInstructions = 8;
+  for (int left = kMostInstructions; left > 0; --left) {
+    const Instruction next = decode(code);
+    if (next.bytes == 0) break;
+    const Operands operands(code, next);
+    if (operands.calls_or_jumps()) return operands.other == name;
+    const bool keeps_it = operands.loads() ? operands.named != name
+                                           : operands.changes_other() && operands.other != name;
+    if (!keeps_it) break;
+    code = code.subspan(next.bytes);
+  }
+  return false;
+}
+
 }  // namespace
 
 // Without room for its marks it reaches nothing.
 Reach::Reach(const ProgramFile& file, Code section, uintptr_t address)
-    : file_(file), address_(address) {
+    : file_(file), address_(address), slots_(file.section_named(".got")) {
   const size_t count = section.size() / kBits + 1;
   const long start = sys(SYS_mmap, 0, count * sizeof(Marks), PROT_READ | PROT_WRITE,
                          MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
@@ -62,6 +102,7 @@ void Reach::follow_function(Range function) {
 
 void Reach::follow_all() {
   file_.for_each_function([this](Range function) { add(function); });
+  file_.for_each_function([this](Range function) { follow_function(function); });
   spread(job::kEverywhere);
 }
 
@@ -79,6 +120,7 @@ void Reach::follow(size_t at) {
   const Code code = section_.subspan(at, instruction.bytes).subspan(instruction.opcode_at);
   const size_t next = at + instruction.bytes;
   if (!function_.empty()) follow_switch(code, address_ + next);
+  if (instruction.distance_at != 0) follow_pointer(at, instruction);
   if (const std::optional<ptrdiff_t> distance = distance_of_branch(code, instruction.flow)) {
     const size_t target = next + *distance;
     mark(&Marks::reached, target);
@@ -93,18 +135,44 @@ void Reach::follow(size_t at) {
 // A table has distances from itself, and is named by `lea table(%rip)`. Or it has addresses, and is
 // named by `jmp *table(, %register, 8)`. No other constants lead into the function that names them.
 void Reach::follow_switch(Code code, uintptr_t next) {
-  const bool has_distances = code[0] == 0x8d && (code[1] & 0xc7U) == 0x05;
+  const bool has_distances = code[0] == kLea && (code[1] & 0xc7U) == 0x05;
   const bool has_addresses = code[0] == 0xff && code[1] == 0x24 && (code[2] & 0xc7U) == 0xc5;
   if (!has_distances && !has_addresses) return;
   const uintptr_t table =
       (has_distances ? next : 0) + value_at<int32_t>(code, code.size() - sizeof(int32_t));
   const Code entries = file_.constants_at(table);
-  for (size_t at = 0; at < entries.size(); at += has_distances ? 4 : 8) {
+  // Nothing says where it ends, and other tables follow. Its rare cases may lie in a part apart.
+  constexpr int kMostElsewhere = 32;
+  int elsewhere = 0;
+  uintptr_t last = 0;
+  for (size_t at = 0; at < entries.size() && elsewhere < kMostElsewhere;
+       at += has_distances ? 4 : 8) {
     const uintptr_t target =
         has_distances ? table + value_at<int32_t>(entries, at) : value_at<uintptr_t>(entries, at);
     if (target - address_ >= section_.size()) return;
-    if (function_.contains(target)) mark(&Marks::reached, target - address_);
+    if (std::exchange(last, target) != target) ++elsewhere;
+    if (!function_.contains(target)) continue;
+    mark(&Marks::reached, target - address_);
+    elsewhere = 0;
   }
+}
+
+// Rust calls the C library through the global offset table, and a program with musl that can lie at
+// any address starts by `lea function(%rip), %rax` and `jmp *%rax`.
+void Reach::follow_pointer(size_t at, Instruction instruction) {
+  const Code code = section_.subspan(at);
+  const Operands operands(code, instruction);
+  uintptr_t target =
+      address_ + at + instruction.bytes + value_at<int32_t>(code, instruction.distance_at);
+  const bool is_slot = operands.opcode != kLea;
+  if (is_slot ? target - slots_.sh_addr >= slots_.sh_size : target - address_ >= section_.size())
+    return;
+  if (!operands.calls_or_jumps() &&
+      !(operands.loads() && is_called(code.subspan(instruction.bytes), operands.named))) {
+    return;
+  }
+  if (is_slot) target = file_.pointer_at(slots_, target - slots_.sh_addr);
+  mark(&Marks::reached, target - address_);
 }
 
 void Reach::spread(Range range) {

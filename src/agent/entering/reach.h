@@ -5,7 +5,8 @@
 namespace pagelend::agent {
 
 /// The instructions of a section to which control can flow from the starts of functions. Anything
-/// else may be data, however much it looks like code. No pointer to a function is followed.
+/// else may be data, however much it looks like code. A pointer is followed only if it is
+/// a constant, and is plainly called.
 class Reach {
  public:
   /// All addresses are the file's.
@@ -35,10 +36,13 @@ class Reach {
   void spread(Range range);
   void follow(size_t at);
   void follow_switch(Code code, uintptr_t next);
+  void follow_pointer(size_t at, Instruction instruction);
 
   const ProgramFile& file_;
   Code section_;
   uintptr_t address_;
+  /// The global offset table.
+  Elf64_Shdr slots_;
   std::span<Marks> marks_;
   /// The one that is being followed by itself.
   Range function_;

@@ -365,6 +365,57 @@ def test_one_whose_calls_may_all_be_data_is_named(cluster, work):
     assert "no table for unwinding shows to be code" in report["notes"][0]
 
 
+# It forks only in one case of a switch.
+BEHIND_A_SWITCH = r"""
+#include <stdio.h>
+#include <sys/mman.h>
+#include <unistd.h>
+int main(int count, char** words) {
+  switch (count) {
+    case 2: return fork();
+    case 3: return dup(1);
+    case 4: return puts(*words);
+    case 5: return getpid();
+    case 6: return sleep(1);
+  }
+  const void* large = mmap(0, 1 << 20, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  printf("%lx", (long)large >> 44);
+}
+"""
+MUSL = "/usr/lib/x86_64-linux-musl"
+MUSL_PIE = (
+    f"gcc -I/usr/include/x86_64-linux-musl -static-pie -nostdlib {MUSL}/rcrt1.o {MUSL}/crti.o"
+)
+# As Rust has its calls.
+THROUGH_SLOTS = "-fPIC -fno-plt -Wa,-mrelax-relocations=no"
+
+
+@pytest.mark.parametrize(
+    "build",
+    [
+        "musl-gcc -static job.c",
+        f"musl-gcc -static {THROUGH_SLOTS} job.c",
+        f"{MUSL_PIE} {THROUGH_SLOTS} job.c {MUSL}/libc.a {MUSL}/crtn.o",
+    ],
+    ids=["direct", "slots", "pie"],
+)
+def test_a_stripped_one_with_musl_is_entered(cluster, work, build):
+    (work / "job.c").write_text(BEHIND_A_SWITCH)
+    run([*build.split(), "-O2", "-s", "-o", "job"], cwd=work, check=True)
+    done, _ = run_job(cluster, work, [work / "job"])
+    assert (done.returncode, done.stdout, done.stderr) == (0, "4", "")
+
+
+def test_so_is_a_stripped_pie_with_go(cluster, work):
+    options = ["-buildmode=pie", "-ldflags=-s -linkmode=external -extldflags=-static-pie"]
+    source = "package main; var heap = make([]byte, 64<<20); func main() { print(len(heap)) }"
+    (work / "job.go").write_text(source)
+    places = {"GOCACHE": work / "cache", "GOPATH": work / "go", "CGO_ENABLED": "1"}
+    run(["go", "build", *options, "job.go"], env={**os.environ, **places}, cwd=work, check=True)
+    done, report = run_job(cluster, work, [work / "job"])
+    assert (done.returncode, done.stderr, report["processes"]) == (0, str(64 * MIB), 1)
+
+
 def test_its_own_filter_can_trap_a_hooked_call(cluster, work):
     done, _ = run_job(cluster, work, [corners(work), "trapping_filter"])
     assert (done.returncode, done.stderr) == (7, "")

@@ -19,9 +19,8 @@ Bytes random_bytes(size_t count, std::mt19937& random) {
 
 /// For a `syscall` that follows `before`, far from the start of its section.
 std::optional<Site> site_after(const Bytes& before) {
-  Bytes code(512, 0x90);
-  code.insert(code.end(), before.begin(), before.end());
-  code.insert(code.end(), {0x0f, 0x05, 0xc3, 0x90, 0x90, 0x90});
+  Bytes code(512 + before.size() + 6, 0x90);
+  std::ranges::copy(Bytes{0x0f, 0x05, 0xc3}, std::ranges::copy(before, code.begin() + 512).out);
   return site_at(code, 512 + before.size());
 }
 
@@ -81,6 +80,17 @@ TEST(Sites, MoveNoBranchAndNoPadding) {
   EXPECT_EQ(site.movable_bytes, 0U);
   EXPECT_EQ(site.likely_number, 9U);
   EXPECT_EQ(site_after({0xb0, 9, 0, 0xb8, 9, 0, 0, 0}).value_or(Site{}).movable_bytes, 0U);
+}
+
+TEST(Sites, AreFoundBehindZerosBetweenFunctions) {
+  for (size_t zeros = 1; zeros < 32; ++zeros) {
+    Bytes before(32 - zeros, 0xc3);
+    before.resize(32);
+    before.insert(before.end(), {0xb8, 56, 0, 0, 0});
+    const Site site = site_after(before).value_or(Site{});
+    EXPECT_EQ(site.number, 56U) << zeros;
+    EXPECT_EQ(site.movable_bytes, 5U) << zeros;
+  }
 }
 
 TEST(Sites, AreNotFoundInTables) {
