@@ -20,7 +20,7 @@ The testers, fixers and reviewers that it names are language models. Labels such
 | Bringing a page back | [Shards](decisions/shards.md), [lanes](decisions/lanes.md), [the arena](decisions/arena.md), [stalls](decisions/stalls.md), [disk or lender](decisions/quick-disks.md) |
 | Fetching ahead | [Scouts](decisions/run-ahead.md), [their verifier](decisions/verifier.md), [lines](decisions/lines.md), [who gets lines](decisions/listed-digests.md) |
 | Indexes | [Seals](decisions/seals.md), [the directory](decisions/directory.md), [only indexes are paged](decisions/only-indexes-are-paged.md), [one version for each opening](decisions/openings-keep-their-version.md) |
-| The cluster | [Gathering reports](decisions/gathering.md), [placement](decisions/placement.md), [turns in a shortage](decisions/shortage.md), [Slurm](decisions/scheduler.md) |
+| The cluster | [Gathering reports](decisions/gathering.md), [placement](decisions/placement.md), [turns in a shortage](decisions/shortage.md), [Slurm](decisions/scheduler.md), [what binds a job](decisions/what-binds-a-job.md) |
 | Failures | [Second copies](decisions/second-copies.md), [stripes](decisions/stripes.md), [restarts](decisions/restarts.md), [ending a job](decisions/ending-a-job.md), [upgrades](decisions/upgrade-without-take-over.md) |
 | Volumes | [Saving](decisions/volume-commit.md), [strict volumes](decisions/strict-volumes.md) |
 | The code and its tests | [Layers](decisions/layers.md), [the check from outside](decisions/checking.md), [the pager in the simulator](decisions/paging-simulator.md), [open bugs' tests](decisions/open-bugs-tests.md) |
