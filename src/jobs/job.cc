@@ -149,6 +149,7 @@ std::vector<pid_t> Job::pids() const {
 
 Timeline::Phase Job::progress() {
   std::vector<ProgramCosts::Sample> samples;
+  samples.reserve(processes_.size());
   for (const auto& [number, process] : processes_) samples.push_back(process->take_sample());
   costs_.add(samples, parts_.status.distinct_pages().now);
   const PagingCounters& counters = parts_.status.counters();
