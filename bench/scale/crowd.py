@@ -1,18 +1,20 @@
-"""Half of many nodes fetch pages at a steady rate. Then a twentieth of the nodes die at once."""
+"""Half of many nodes fetch one index's pages at a steady rate. Then a twentieth die at once."""
 
 import os
 import subprocess
 import time
 from argparse import Namespace
 from array import array
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 from dataclasses import dataclass
 from pathlib import Path
 from statistics import mean, median, quantiles
+from threading import Event
 from typing import Any
 
 from harness import proc
-from harness.cache import BUILD
+from harness.cache import BUILD, tool
 from harness.cluster import local_cluster
 from pagelend.cluster import Cluster, wait_for
 
@@ -96,6 +98,18 @@ def phase(
     return reads
 
 
+def churn(cluster: Cluster, lenders: range, a_minute: int, over: Event) -> int:
+    """Each is dead for half of its turn, and then joins again. Gives their number."""
+    deaths = 0
+    while not over.wait(30 / a_minute):
+        lender = lenders[deaths % len(lenders)]
+        cluster.kill(lender)
+        deaths += 1
+        over.wait(30 / a_minute)
+        cluster.restart(lender)
+    return deaths
+
+
 def run(options: Namespace, nodes: int) -> list[int]:
     began, priority = time.monotonic(), os.getpriority(os.PRIO_PROCESS, 0)
     count = max(options.nodes) // nodes if options.same_load else 1
@@ -106,6 +120,7 @@ def run(options: Namespace, nodes: int) -> list[int]:
         print(f"{count} of {nodes} nodes, up in {time.monotonic() - began:.1f} s", flush=True)
         file = clusters[0].dir.parent / "offsets"
         file.write_bytes(array("Q", range(0, FILE_MIB << 20, 8)).tobytes())
+        tool(options.pagelend, "seal", file)
         readers = [
             start_reader(cluster, node, file, options.rate)
             for node in range(0, nodes, 2)
@@ -117,6 +132,16 @@ def run(options: Namespace, nodes: int) -> list[int]:
         time.sleep(SETTLE_S)
         reads = phase(clusters, range(nodes), readers, options.seconds, "steady")
         reads = [count // len(readers) for count in reads]
+        if options.churn:
+            with ThreadPoolExecutor() as thread:
+                over = Event()
+                deaths = thread.submit(churn, clusters[0], range(1, nodes, 2), options.churn, over)
+                try:
+                    churned = phase(clusters, range(0, nodes, 2), readers, 60, "under churn")
+                finally:
+                    over.set()
+            kept = mean(churned) / len(readers) / mean(reads)
+            print(f"  through {deaths.result()} deaths and joins they keep {kept:.1%}", flush=True)
         rack = range(max(nodes // 20, 2) if options.after else 0)
         survivors = readers[len(rack[::2]) * count :]
         if rack:
