@@ -183,6 +183,10 @@ void ProcessLines::survey() {
       hazard != Hazard::none)
     return rest(hazard == Hazard::traced ? OptionOutcome::traced : OptionOutcome::handles_signals);
   is_busy_ = true;
+  // The stalls that keep the reviews going are not heard while a stream explains them. Only a
+  // review ends lines for an agent that waits for that.
+  set_missing(true);
+  review_.no_later_than(loop_.timers().now() + Trial::kReviewInterval);
   // Once lines pay, the faults that are left are mostly those of a growing heap.
   patcher_.survey(choices, server_ && !trial_.has_paid(),
                   [this](const Survey& survey) { use(survey); });
