@@ -15,7 +15,7 @@ CODE_AND_TABLES = 10_000_000  # What a process may hold beside page data, in byt
 def read(path: Path) -> str:
     """Empty if the process has ended."""
     try:
-        return path.read_text()
+        return path.read_text(errors="replace")  # Any process can give itself any name.
     except (FileNotFoundError, ProcessLookupError):
         return ""
 

@@ -115,7 +115,7 @@ class Cluster:
         found = []
         for process in Path("/proc").glob("[0-9]*"):
             try:
-                if (process / "comm").read_text() == "page-courier\n":
+                if (process / "comm").read_bytes() == b"page-courier\n":
                     found += [int(process.name)] * (mark in (process / "environ").read_bytes())
             except OSError:
                 continue
