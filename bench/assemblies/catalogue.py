@@ -54,7 +54,11 @@ class Megahit(Assembler):
     program = "megahit"
     genome_bases = 4_600_000
     read_count = 500_000
-    reading = "grep -v '>' assembly/final.contigs.fa | sort"
+    output = jobs.Megahit.output
+    digest = jobs.Job.digest
+
+    def records(self, text: str) -> list[str]:
+        return jobs.megahit_contigs(text.splitlines())
 
     def command(self, index: Path | None) -> list[Word]:
         first, second = self.reads()

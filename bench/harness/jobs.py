@@ -2,6 +2,7 @@
 
 import hashlib
 import json
+import re
 import tempfile
 from abc import ABC, abstractmethod
 from dataclasses import astuple, dataclass
@@ -17,6 +18,7 @@ from .program import Program
 SHORT_READS = "-1 150 -2 150 -e 0.01"
 ACCURATE_READS = "-1 150 -2 150 -e 0.002 -r 0"
 LONG_READS = "-1 3000 -2 3000 -d 7000 -s 100 -e 0.05"
+CIRCULAR = 2  # Among the flags of a contig of MEGAHIT's.
 
 
 @dataclass(frozen=True)
@@ -183,6 +185,20 @@ class FittingJob(Minimap2):
         return [*super().command(index), "-K", "10M"]
 
 
+def megahit_contigs(lines: list[str]) -> list[str]:
+    """Its threads decide the contigs' order, and where a circular one is cut open. So a circle
+    counts as its overlapping pieces of k + 1 bases, from both strands."""
+    records = []
+    for title, bases in zip(lines[::2], lines[1::2], strict=True):
+        k, _, flags = map(int, re.findall(r"\d+", title)[:3])
+        if flags & CIRCULAR:
+            strands = bases, bases[::-1].translate(str.maketrans("ACGT", "TGCA"))
+            records += [each[at : at + k + 1] for each in strands for at in range(len(bases) - k)]
+        else:
+            records.append(bases)
+    return sorted(records)
+
+
 class Megahit(Job):
     """Assembles E. coli at 26x. Most of the pages that it evicts are dirty."""
 
@@ -201,7 +217,7 @@ class Megahit(Job):
 
     def records(self, text: str) -> list[str]:
         lines = text.splitlines()
-        return lines if self.threads == 1 else sorted(x for x in lines if not x.startswith(">"))
+        return lines if self.threads == 1 else megahit_contigs(lines)
 
 
 class Spades(Job):
