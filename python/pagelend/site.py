@@ -62,6 +62,10 @@ class Site:
     def nodes(self, **how: Any) -> list[dict[str, Any]]:
         return json.loads(self.call(0, "status", "--json", **how))["nodes"]
 
+    def answer_of(self, node: int) -> dict[str, Any]:
+        """The node's status. A busy node can miss a survey, so this asks until it answers."""
+        return wait_for(lambda: (told := self.nodes()[node])["up"] and told, f"node {node}")
+
     def start(self, node: int, **how: Any) -> None:
         self.daemons[node] = subprocess.Popen(self.command(node, "node"), **how)
 

@@ -52,7 +52,9 @@ Nodes listed_nodes(const std::vector<std::string>& names, const std::vector<std:
     for (const std::string& word : expand_host_list(has_numbers ? '[' + list + ']' : list)) {
       const size_t number =
           has_numbers ? std::stoul(word) : std::ranges::find(names, word) - names.begin();
-      if (number >= names.size()) throw std::runtime_error("the cluster has no node " + word);
+      if (number >= names.size())
+        throw std::runtime_error(
+            fmt::format("the cluster has no node {}{}", has_numbers ? "" : "named ", word));
       numbers.insert(number);
     }
   }
@@ -164,8 +166,9 @@ void drain_listed_nodes(const Arguments& arguments) {
   const Nodes nodes = listed_nodes(config.names(), arguments.lists);
   const Json status = wait_for(
       nodes, layout ? over_sockets(*layout, nodes) : over_network(config, nodes), arguments);
-  if (arguments.undo) return fmt::print("Nodes that are no longer drained: {}.\n", nodes.size());
-  fmt::print("Nodes that host nothing until --undo: {}. Jobs running on them: {}.\n", nodes.size(),
+  const std::string count = fmt::format("{} of {} nodes", nodes.size(), config.hosts.size());
+  if (arguments.undo) return fmt::print("No longer drained: {}.\n", count);
+  fmt::print("Drained until --undo: {}. Jobs running on them: {}.\n", count,
              total(status, "/jobs"));
 }
 

@@ -13,7 +13,7 @@ from pagelend.slurm import running
 
 
 def lent(site):
-    return site.nodes()[0]["lent_bytes"]
+    return site.answer_of(0)["lent_bytes"]
 
 
 @pytest.mark.parametrize(("asked", "limit"), [(None, 4), ("8M", 8), ("0", 0)])

@@ -29,15 +29,15 @@ def test_a_drain_of_named_nodes_lasts_until_it_is_undone(make_site):
     site = make_site(4)
     last_two = site.hosts[2].rpartition(".")[0] + ".[3-4]"
     with heap_job(site.job(0, heap_command(48))) as job:
-        wait_for(lambda: job.check() or site.nodes()[2]["hosted_bytes"] > 0, "node 2 to host")
-        assert "until --undo: 2." in site.call(1, "drain", last_two)
-        assert [node["hosted_bytes"] for node in site.nodes()[2:]] == [0, 0]
+        wait_for(lambda: job.check() or site.answer_of(2)["hosted_bytes"] > 0, "node 2 to host")
+        assert "until --undo: 2 of 4 nodes." in site.call(1, "drain", last_two)
+        assert [site.answer_of(node)["hosted_bytes"] for node in (2, 3)] == [0, 0]
         job.check()
     assert "A restart ends this drain" in site.call(1, "drain")
     for node in (1, 2):
         restart(site, node)
     await_states(site, "up", "up", "draining", "draining")
-    site.call(0, "drain", "--undo", "2")
+    assert site.call(0, "drain", "--undo", "2") == "No longer drained: 1 of 4 nodes.\n"
     restart(site, 2)
     site.call(3, "drain", "--undo")
     await_states(site, "up", "up", "up", "up")
@@ -70,7 +70,7 @@ def test_the_others_are_drained_if_a_node_is_down_or_cannot_save(make_site):
 def test_nothing_is_drained_by_a_user_or_by_a_wrong_list(make_site, ordinary_user):
     site = make_site(2)
     assert "only root" in outcome(site.command(0, "drain", "1"), **ordinary_user).stderr
-    for words, cause in [("0-2", "no node 2"), ("n7", "no node n7"), ("", "names no node")]:
+    for words, cause in [("0-2", "no node 2"), ("0 1", "no node named 0"), ("", "names no node")]:
         done = outcome(site.command(0, "drain", words))
         assert done.returncode == 1 and cause in done.stderr
     await_states(site, "up", "up")

@@ -71,8 +71,9 @@ def test_a_job_at_its_own_cap_is_shown_so_with_the_loss_of_its_report(start_clus
     options = [*cluster.target(0), "--borrow=1M", "--report", work / "report.json"]
     command = [cluster.program, "run", *options, "/usr/bin/python3", "-c", WANDERER]
     with subprocess.Popen(command, stdin=subprocess.PIPE, text=True) as job:
-        wait_for(lambda: [each["bound_by"] for each in jobs_of(cluster)] == ["borrow"], "it", 120)
-        (facts,) = jobs_of(cluster)
+        (facts,) = wait_for(
+            lambda: [each for each in jobs_of(cluster) if each["bound_by"] == "borrow"], "it", 120
+        )
         job.communicate("\n", 120)
     assert facts["waiting_share"] == pytest.approx(facts["lost_us"] / facts["wall_us"])
     assert json.loads((work / "report.json").read_text())["lost_s"] > facts["lost_us"] / 2e6 > 0
@@ -96,6 +97,6 @@ def test_a_job_that_mostly_waits_says_once_what_would_help(start_cluster, option
     ) as job:
         advice = job.stderr.readline()
         assert "of its time waiting for pages" in advice and remedy in advice
-        said_at = jobs_of(cluster)[0]["wall_us"]
-        wait_for(lambda: jobs_of(cluster)[0]["wall_us"] > said_at + 11e6, "its next look", 60)
+        due = wait_for(lambda: jobs_of(cluster), "the node's answer")[0]["wall_us"] + 11e6
+        wait_for(lambda: any(each["wall_us"] > due for each in jobs_of(cluster)), "a look", 60)
         assert job.communicate("\n", 60)[1] == "" and job.returncode == 0
