@@ -1,6 +1,6 @@
 # What binds the mappers, and a thread for lines
 
-**Result.** minimap2 alone on its node takes 47 to 50 s, where the target was 20. What binds it is known, and not cured. Alone, kraken2 keeps its pace without the workers, but [in the large night the thread loses](#the-thread-loses-in-the-night).
+**Result.** minimap2 alone on its node takes 47 to 50 s, where the target was 20. What binds it is known, and not cured. The thread for lines at first [lost in the large night](#the-thread-lost-in-the-night), and now [sends fewer batches](#the-pace-of-batches).
 The figures are single runs of `bench/run large-job NAME --unsealed` on 32 quiet cores, whose host took at most 6 s from a run, unless they say *loaded*. No run was alternated with the earlier code, and each had one or two of the changes that were then taken out.
 All are from before a fill evicted its oldest regions.
 
@@ -48,9 +48,9 @@ On a loaded machine, three quarters of the unforeseen lines were read by two loa
 
 It took about 850 lines, so with [written lines](written-lines.md) gone, `src` has still grown. kraken2 is bound by its waits, 14,000 a second, and not by the thread. Several jobs on a node, where the loop was shared, were not timed.
 
-## The thread loses in the night
+## The thread lost in the night
 
-There kraken2 takes 30 s and its mapped twin 46, against 18 and 26 in 0.5.0. **A cure is known and not yet applied:** it was found too late to be checked, and its cost to minimap2 and bwa is not measured.
+There kraken2 took 30 s and its mapped twin 46, against 18 and 26 in 0.5.0. The last row is the cure.
 
 Each row is one run of 8ff11803 with one change, on 32 quiet cores with Linux 6.18. The host's share was not recorded. The lower rows ran only the night's first three jobs.
 
@@ -69,8 +69,52 @@ Each row is one run of 8ff11803 with one change, on 32 quiet cores with Linux 6.
 | Blind batches wait 3 ms more for 96 lines | 21; 30 | 86; 168 |
 | **`LinePace::kLinger` is 2 ms, not 0.5** | **19; 27** | 82; 135 |
 
-The thread fills its core, and spends 39% of it in releasing a kernel lock with interrupts off, which we take for waking lenders. It sends too many small batches, and so falls behind its scouts.
+The thread filled its core, and spent 39% of it in releasing a kernel lock with interrupts off, which we take for waking lenders. It sent too many small batches, and so fell behind its scouts.
 On Linux 7.3, with one job and 15 lenders, the loss was 3% to 20%, so those trials hid it. We first blamed the forgiven surveys, and then the lenders.
+
+## The pace of batches
+
+A batch of blind lines now lingers for 2 ms, not 0.5. Batches of lines that are wanted soon leave 60 µs apart, not 25, and within 1 ms, not 0.5. The thread stays.
+
+Each row is one large night on 32 cores with Linux 6.18, and every answer was right. **The host was busy,** so a tenth between two rows means nothing. Times are in seconds.
+
+| Linger, ms; spacing, µs; its bound, ms | Also | The host took | bwa | kraken2; mapped; four | minimap2 | Random writes | Jobs an hour |
+|---|---|---|---|---|---|---|---|
+| 0.5; 25; 0.5 | | 80 | 21 | 41; 60; 22 | 64 | 55 | 240 |
+| 2; 25; 0.5 | | 59 | 21 | 29; 37; 18 | 71 | 58 | 253 |
+| The same | The thread always polls. Fewer shards | 30 | 18 | 22; 32; 16 | 67 | 51 | 284 |
+| The same | Scouts get more memory, and their time counts less. | 95 | 19 | 24; 36; 20 | 68 | 63 | 255 |
+| The same | No thread. Shards are heard every 400 µs. | 22 | 20 | 25; 34; 25 | 76 | 52 | 251 |
+| **2; 60; 1** | A page for 256 lines, not 1,024. Shards have more credit, and are heard every 400 µs. | 105 | 18 | 26; 41; 21 | 57 | 52 | 274 |
+| 4; 100; 2 | Shards have more credit. | 171 | 28 | 32; 41; 22 | 57 | 56 | 259 |
+| The same | No thread. More shards | 3 | 20 | 24; 31; 26 | 60 | 48 | 302 |
+
+**The linger by itself** takes about a third off both kraken2s. It does not apply to minimap2's and bwa's exact lines.
+
+**The spacing** was timed again on a quiet host, which took at most 4 s from a run. minimap2 ran cold with 13 lenders, beside random writes on another cluster. Most runs also had one of [these changes](patches-on-shards.md#eviction-binds).
+
+| Spacing, µs; its bound, ms | minimap2, s |
+|---|---|
+| 25; 0.5 | 58.6 |
+| **60; 1** | 55.9, 52.5, 57.3 |
+| The same, and a page for 256 lines; for 4,096 | 53.6; 55.9 |
+| 120; 2 | 52.9, 52.1 |
+
+So it gains about 5% there, from one run of the old pace, and 15% in the busy nights. The widest may gain 5% more. It was not taken, since bwa's only run at such a pace with the thread took 28 s, though on the busiest host.
+
+**The thread** makes the typical wait 0.2 to 0.6 ms in most jobs with lines, against 0.4 to 2.4 without it. Four jobs on one node take 16 to 22 s, against 25 and 26.
+It costs the workers' daemons 20 to 170 s of CPU a night. Its gain in jobs an hour is not proven: the best night had no thread, and also the only quiet host.
+
+**What still binds minimap2,** by counters of the first quiet run:
+
+| Seconds | What |
+|---|---|
+| 12 | It loads its index from the disk, walks it, and starts its threads. |
+| 4 | Surveys fail. |
+| 14 | Scouts work nine tenths of the time, for 150,000 to 200,000 lines a second. The threads still wait 7,000 to 11,000 times a second. |
+| 20 | Lines fall from 140,000 a second to 70,000, while waits rise from 11,000 to 20,000. |
+
+In RAM it takes 6 s. The waits that nobody foresees need the next steps above, and no constant that was tried removes them.
 
 ## Not built
 

@@ -1,9 +1,9 @@
 # Patches on shards, and compressed pages as patches
 
 **Result.** Shards read patches where they lie, and a compressed page is a kind of patch, so it is no longer written and lent each time it leaves.
-**The targets for tables that are written at random are missed.** The loop still takes over 10 µs for each page, in a profile without a peak.
+**The targets for tables that are written at random are missed.** On a quiet machine [eviction binds](#eviction-binds). The loop still takes over 10 µs for each page, in a profile without a peak.
 
-Unless a figure says otherwise, it is of one run on 32 cores with a load of 20 to 110 from other work. So counts and CPU mean something there, and seconds little. Nothing here was timed on a quiet machine.
+Unless a figure says otherwise, it is of one run on 32 cores with a load of 20 to 110 from other work. So counts and CPU mean something there, and seconds little. Only the section on eviction was timed on a quiet machine.
 
 ## What binds
 
@@ -12,10 +12,34 @@ Unless a figure says otherwise, it is of one run on 32 cores with a load of 20 t
 | Scouts do not foresee these misses, so eight threads have eight pages in flight. | **Wrong,** though [where-the-time-goes.md](../measurements/where-the-time-goes.md) says so. They foresaw 1,053,000 of `random-writes`' 1,118,000 fetches, 1,575,000 of jellyfish's 1,720,000 misses, and over half of Velvet's. Threads wait because the path is full. |
 | Velvet's pages go into the compressed tier. | **Wrong.** Of 2.7 million dirty victims, 0.3 million were written. The rest were patches alone: its table of buckets is mostly zeros. |
 | The tier no longer pays. | **Wrong.** See below. |
-| The agent binds. | Not first. It takes 13 µs for a dirty page on three threads, of which 5.5 are on the first. |
+| The agent binds. | **Right,** though we first thought not. It takes 13 µs for a dirty page on three threads, of which 5.5 are on the first. |
 
 The link alone needs 18 s for `random-writes`' 2.7 million pages, and jellyfish's 21 million misses need 126 s even at 6 µs each.
 Only [written lines](written-lines.md) moved less. With `--lines auto` they took 17.5 s against 27 for three million updates, and did nothing for jellyfish, whose pages had no base. No default could use them, and they are gone.
+
+## Eviction binds
+
+We had blamed the loop, which is busy for three quarters of `random-writes`. Counters on 32 quiet cores with Linux 6.18 show that **the agent has a batch at all times** once the table is filled.
+Its three threads evict 60,000 to 90,000 pages a second, in batches of 243, which is what its buffer holds. Scouts work a quarter of the time.
+So the job's 2.76 million misses take 35 to 40 s of its 42 to 48, against 18 s on the link and 3 s in RAM.
+
+**Pushes lag too, for the first 15 s.** About 4,000 written pages wait for their lenders then, while the disk is mostly idle. The node takes that for a lagging disk, and spares pages that need a write.
+Its victims are therefore scattered, in runs of 2 to 8 against 10 later. The pushes' window shrinks when their answers take 2 ms, probably for a busy loop here and not for a queue on the link.
+
+Each row is of `bench/run large-job random-writes --lenders 13`, beside minimap2 on another cluster. The host took at most 4 s from a run. **No change left the range of the unchanged runs by more than 0.3 s, so none was kept.**
+
+| Change | Seconds | Seen |
+|---|---|---|
+| None, first and last | 48.1, 42.5 | |
+| Pushes may queue eight times as long, and twice as many leave in a turn. | 44.0 | Runs reach 10 after 8 s, not 20. |
+| A run of victims costs three times as much. | 45.0 | Runs are no longer. |
+| Both, and shards are heard every 400 µs. | 42.3 | |
+| A victim that waits for the disk must stay away twice as long, not eight times. | 42.2 | |
+| Scouts lead by half as much. | 44.2 | Runs of 11 |
+| Twice the scouts' fetches in flight, and twice the free memory | 45.1 | Runs of 6, at the same rate |
+
+We had expected longer runs to raise the rate, and they hardly do. So the cost is probably for each page or batch: a batch changes the staging area's registration four times, and each page is moved, copied, sketched and reclaimed.
+The next trial is a larger buffer, which would have to be charged. It was not made.
 
 ## How a shard gets a patch
 

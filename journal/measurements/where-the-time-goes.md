@@ -33,8 +33,8 @@ Each job in the second pair of runs, before and after. The last column is the ty
 | Random writes | 52 (2.7) | 9% | 5% | 86% | 0% | 36% | 16% | 82% | 1,568 |
 | | 48 | 11% | 6% | 83% | 0% | 39% | 16% | 76% | 704 |
 
-The nodes still mostly wait. bwa is [cured](../decisions/sweeps.md#fills-and-why-bwa-lost), and both kraken2s [lose by the thread for lines](../decisions/mappers.md#the-thread-loses-in-the-night), which delays the start of the last jobs.
-Those have the most work: minimap2 [waits for lines that nobody foresaw](../decisions/mappers.md), and random writes [is bound by the loop](../decisions/patches-on-shards.md), although scouts foresee nine tenths of its misses. The next section is wrong about that.
+The nodes still mostly wait. bwa is [cured](../decisions/sweeps.md#fills-and-why-bwa-lost), and both kraken2s lost by the thread for lines, until it [sent fewer batches](../decisions/mappers.md#the-pace-of-batches).
+Those have the most work: minimap2 [waits for lines that nobody foresaw](../decisions/mappers.md), and random writes [is bound by eviction](../decisions/patches-on-shards.md#eviction-binds), although scouts foresee nine tenths of its misses. The next section is wrong about that.
 
 ## The large night, before and after shards
 
