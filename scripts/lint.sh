@@ -18,6 +18,6 @@ python=$(matching '\.py$' && scripts_for python)
 check black --check --diff --quiet <<<"$python"
 check flake8 <<<"$python"
 check mypy --no-error-summary --scripts-are-modules < <(grep -v '^tests/' <<<"$python")
-check -P "${JOBS:-$(nproc)}" -n 1 clang-tidy-19 -p build --quiet \
+check -P "${JOBS:-$(nproc)}" -n 1 clang-tidy-22 -p build --quiet \
   --extra-arg=-fno-caret-diagnostics < <(matching '\.(c|cc)$')
 exit $status

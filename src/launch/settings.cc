@@ -68,7 +68,7 @@ int ended_status() { return number_setting("ENDED_STATUS", 1, job::kFailureStatu
 
 // `srun --export=NONE` and services leave HOME out.
 std::filesystem::path home_folder() {
-  if (const std::string home = variable("HOME"); !home.empty()) return home;
+  if (std::string home = variable("HOME"); !home.empty()) return home;
   const passwd* account = getpwuid(getuid());  // NOLINT(concurrency-mt-unsafe)
   return account != nullptr ? account->pw_dir : "";
 }

@@ -234,7 +234,8 @@ void Quorum::choose() {
       return;
     }
   }
-  Survey survey = *std::exchange(survey_, std::nullopt);
+  Survey survey = std::move(*survey_);
+  survey_.reset();
   if (chosen.size() < kLeastWitnesses && !survey.force) {
     return survey.done(
         fmt::format("short of witnesses: a strict volume needs {} other nodes, and {} answered",

@@ -31,6 +31,7 @@ Volume::Volume(Resources& resources, ResidentSet& resident, std::string name,
   charge_tables();
 }
 
+// NOLINTNEXTLINE(bugprone-exception-escape): these pages' uses exist, so no table grows.
 Volume::~Volume() {
   frames_.for_each([this](PageIndex page, const Frame& frame) {
     if (frame) resident_.remove(id_, page, uses_[page]);

@@ -133,6 +133,7 @@ class Trial {
 }  // namespace
 }  // namespace pagelend
 
+// NOLINTNEXTLINE(bugprone-exception-escape): a trial that throws is to abort.
 int main(int argc, char** argv) {
   const std::span arguments(argv, static_cast<size_t>(argc));
   const size_t gib = argc > 1 ? std::strtoul(arguments[1], nullptr, 10) : 16;

@@ -157,9 +157,10 @@ Frame* on_any_clone(Frame* frame, clone_args request) {
 Frame* on_clone3_at_site(Frame* frame) {
   const auto* given = reinterpret_cast<const uint64_t*>(frame->arguments[0]);
   const auto bytes = static_cast<size_t>(frame->arguments[1]);
+  const size_t words = bytes / sizeof *given;
   clone_args request{};
   if (bytes < CLONE_ARGS_SIZE_VER0 || bytes > sizeof request || !is_readable(given) ||
-      !is_readable(given + bytes / sizeof *given - 1)) {
+      !is_readable(given + words - 1)) {
     return frame;
   }
   std::memcpy(&request, given, bytes);

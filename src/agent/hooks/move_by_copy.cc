@@ -110,8 +110,9 @@ void copy_all_but_zeros(Range from, uintptr_t to) {
     return copy_all_but_zeros({from.start + half, from.end}, to + half);
   }
   for (uintptr_t at = from.start; at < from.end; at += kOsPageBytes) {
+    constexpr size_t kWords = kOsPageBytes / sizeof(uint64_t);
     const auto* page = reinterpret_cast<const uint64_t*>(at);
-    if (std::any_of(page, page + kOsPageBytes / sizeof *page, std::identity()))
+    if (std::any_of(page, page + kWords, std::identity()))
       std::memcpy(reinterpret_cast<void*>(to + (at - from.start)), page, kOsPageBytes);
   }
 }

@@ -26,6 +26,7 @@ MappedFile::MappedFile(const CheckedCopy::Parts& job, TableBudget::Account& tabl
   tables.add(shared_table_bytes(bytes()));
 }
 
+// NOLINTNEXTLINE(bugprone-exception-escape): an index always has its seal.
 MappedFile::~MappedFile() { tables_.remove(shared_table_bytes(bytes())); }
 
 // NOLINTBEGIN(*NewDeleteLeaks): the analyzer loses track of each std::function.

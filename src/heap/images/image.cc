@@ -26,6 +26,7 @@ Image::Claim::Claim(std::shared_ptr<Image> image, PageIndex index, Client& clien
   image_->set_spare(use, false);
 }
 
+// NOLINTNEXTLINE(bugprone-exception-escape): a claimed page has its use, so no table grows.
 Image::Claim::~Claim() {
   Use& use = image_->uses_[index_];
   --use.claims;

@@ -62,7 +62,7 @@ class UnpagedWatch {
   /// The same for the last one that found no unpaid file, or else for the first.
   std::optional<size_t> outside_without_files_;
   /// Bytes outside the pager that call for no closer look.
-  size_t explained_;
+  size_t explained_;  // NOLINT(modernize-use-default-member-init): its constant is the source's.
   UnpagedCharges::Part part_;
   /// In pages, as the last look estimated them.
   size_t stack_tops_ = 0;

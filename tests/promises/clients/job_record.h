@@ -68,7 +68,8 @@ inline uint64_t stamp_of(const Cell& cell, uint32_t number) {
 // Asks that the cell's page leave memory.
 inline void evict(Cell& cell) {
   constexpr size_t kPage = 8192;
-  Cell* first = &cell - reinterpret_cast<uintptr_t>(&cell) % kPage / sizeof cell;
+  const size_t before = reinterpret_cast<uintptr_t>(&cell) % kPage / sizeof cell;
+  Cell* first = &cell - before;
   // Half of the page may lie before the heap's mapping, or after it.
   require(madvise(first, kPage, MADV_PAGEOUT) == 0 || errno == ENOMEM, "madvise");
 }

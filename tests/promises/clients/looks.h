@@ -16,7 +16,7 @@ enum class Length : uint8_t { seven_bytes, three_bytes };
 
 [[gnu::noinline]] inline uint64_t hot_load(const uint64_t& word, Length length) {
   uint64_t value = 0;
-  if (length == Length::three_bytes) {
+  if (length == Length::three_bytes) {  // NOLINT(bugprone-branch-clone): it ignores the text.
     asm volatile("movq (%%rdi), %%rax" : "=a"(value) : "D"(&word) : "memory");
   } else {
     asm volatile("%{disp32%} movq 0(%%rdi), %%rax" : "=a"(value) : "D"(&word) : "memory");
@@ -25,7 +25,7 @@ enum class Length : uint8_t { seven_bytes, three_bytes };
 }
 
 [[gnu::noinline]] inline void hot_store(uint64_t& word, uint64_t value, Length length) {
-  if (length == Length::three_bytes) {
+  if (length == Length::three_bytes) {  // NOLINT(bugprone-branch-clone): it ignores the text.
     asm volatile("movq %%rsi, (%%rdi)" : : "D"(&word), "S"(value) : "memory");
   } else {
     asm volatile("%{disp32%} movq %%rsi, 0(%%rdi)" : : "D"(&word), "S"(value) : "memory");

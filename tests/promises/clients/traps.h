@@ -35,7 +35,7 @@ class Traps {
     char* target = canaries()[(draw >> 8U) % canaries().size()];
     size_t count = kCanaryBytes / 2;
     switch (draw % 16) {
-      case 0:
+      case 0:  // NOLINT(bugprone-branch-clone): it ignores the text.
         asm volatile("movq $-1, (%0)" : : "r"(target) : "memory");
         break;
       case 1:
