@@ -1,5 +1,6 @@
 """A job whose shared memory grows is not killed because one of its steps starts."""
 
+import fcntl
 import os
 import signal
 import sys
@@ -49,9 +50,12 @@ def test_shared_memory_grows_before_the_node_has_made_room(site, step):
         return any("oom_kill 0" not in each.read_text() for each in counts)
 
     daemon = site.daemons["pagelend0"].pid
-    os.kill(daemon, signal.SIGSTOP)  # It would leave only 50 ms for the race.
     try:
-        os.waitid(os.P_PID, daemon, os.WSTOPPED)
+        # A step would wait for a daemon that was stopped with this lock.
+        with open(cgroup / "memory.force_empty", "w") as lock:
+            fcntl.flock(lock, fcntl.LOCK_EX)
+            os.kill(daemon, signal.SIGSTOP)  # It would leave only 50 ms for the race.
+            os.waitid(os.P_PID, daemon, os.WSTOPPED)
         (site.home / "grow").touch()
         if step == SLOW_STEP:
             wait_for(lambda: limit_of(cgroup) == steps.LIMIT, "Slurm's own limit", 120)
