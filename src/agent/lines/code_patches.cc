@@ -78,8 +78,9 @@ bool may_patch(uintptr_t page) {
   return true;
 }
 
-// Once the process has a second thread, this takes the kernel some milliseconds.
-__attribute__((constructor)) void register_for_barriers() {
+// Once the process has a second thread, this takes the kernel some milliseconds. So it comes
+// before the agent's start, which may attach the process.
+__attribute__((constructor(102))) void register_for_barriers() {
   sys(SYS_membarrier, MEMBARRIER_CMD_REGISTER_PRIVATE_EXPEDITED_SYNC_CORE, 0, 0);
 }
 

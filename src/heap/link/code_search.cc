@@ -18,7 +18,8 @@ Result search_now(const ProcessHandle& process, lines::Calls calls, job::Range h
   const std::vector<job::Range> code = foreign_code(process, calls);
   const auto is_hooked = [hooked](job::Range part) { return part.within(hooked) == part; };
   // No hook at a site sees a signal's action being set.
-  if (calls != lines::Calls::signalling && !code.empty() && std::ranges::all_of(code, is_hooked))
+  const bool may_be_hooked = calls != lines::Calls::signalling && calls != lines::Calls::hindering;
+  if (may_be_hooked && !code.empty() && std::ranges::all_of(code, is_hooked))
     return {.lacks_calls = true};
   if (!hooked.empty()) return {};
   if (files_lack_calls(process, code, calls)) return {.lacks_calls = true};
@@ -50,13 +51,19 @@ void CodeSearch::tell_agent(const std::function<void()>& done) {
   const auto tell = [this](job::RawCall call, Found found) {
     if (found.lacks_calls) control_.loads_without.at(static_cast<size_t>(call)) = found.loads + 1;
   };
-  search(lines::Calls::mprotecting, [=, this](Found first) {
-    tell(job::RawCall::mprotect, first);
-    search(lines::Calls::signalling, [=, this](Found second) {
-      tell(job::RawCall::sigaction, second);
-      is_telling_agent_ = false;
-      if (first.loads != control_.loads_of_code) tell_agent([] {});
-      done();
+  // Most code has neither kind, and one pass shows that.
+  search(lines::Calls::hindering, [=, this](Found both) {
+    const auto settle = [=, this](lines::Calls calls, const std::function<void(Found)>& next) {
+      both.lacks_calls ? next(both) : search(calls, next);
+    };
+    settle(lines::Calls::mprotecting, [=, this](Found first) {
+      tell(job::RawCall::mprotect, first);
+      settle(lines::Calls::signalling, [=, this](Found second) {
+        tell(job::RawCall::sigaction, second);
+        is_telling_agent_ = false;
+        if (first.loads != control_.loads_of_code) tell_agent([] {});
+        done();
+      });
     });
   });
 }

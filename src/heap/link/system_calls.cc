@@ -10,6 +10,8 @@
 #include <set>
 #include <vector>
 
+#include "abi/system_call_bytes.h"
+
 namespace pagelend::lines {
 namespace {
 
@@ -24,13 +26,14 @@ constexpr uint32_t kProtecting[] = {
 constexpr uint32_t kRemapping[] = {SYS_mprotect, SYS_pkey_mprotect, SYS_mmap,  SYS_mremap,
                                    SYS_munmap,   SYS_brk,           SYS_shmat, SYS_madvise,
                                    SYS_clone,    SYS_clone3,        SYS_fork};
-constexpr uint32_t kMprotecting[] = {SYS_mprotect, SYS_pkey_mprotect};
-constexpr uint32_t kSignalling[] = {SYS_rt_sigaction, SYS_clone, SYS_clone3};
+constexpr uint32_t kHindering[] = {SYS_mprotect, SYS_pkey_mprotect, SYS_rt_sigaction, SYS_clone,
+                                   SYS_clone3};
+constexpr std::span kMprotecting = std::span(kHindering).first(2);
+constexpr std::span kSignalling = std::span(kHindering).subspan(kMprotecting.size());
 /// The kernel restarts a sequence only at an address that follows these bytes, which glibc chose.
 constexpr uint8_t kRestartSignature[] = {0x53, 0x30, 0x05, 0x53};
 /// How `wrfsbase` goes on after its prefixes.
 constexpr uint8_t kBaseOpcode[] = {0x0f, 0xae};
-constexpr uint8_t kSystemCall[] = {0x0f, 0x05};
 /// A function that is called must leave these as they were.
 constexpr ZydisRegister kPreserved[] = {ZYDIS_REGISTER_RBX, ZYDIS_REGISTER_RBP, ZYDIS_REGISTER_R12,
                                         ZYDIS_REGISTER_R13, ZYDIS_REGISTER_R14, ZYDIS_REGISTER_R15};
@@ -46,6 +49,7 @@ Numbers numbers_of(Calls calls) {
   if (calls == Calls::protecting) return kProtecting;
   if (calls == Calls::mprotecting) return kMprotecting;
   if (calls == Calls::signalling) return kSignalling;
+  if (calls == Calls::hindering) return kHindering;
   return kRemapping;
 }
 
@@ -72,22 +76,22 @@ struct Instruction {
 /// stretch may start inside an instruction, since decoding falls into step within a few of them.
 class Flow {
  public:
-  explicit Flow(std::span<const uint8_t> code) : code_(code) {
+  explicit Flow(std::span<const uint8_t> code) : code_(code), places_(code.size() + 1) {
     ZydisDecoderInit(&decoder_, ZYDIS_MACHINE_MODE_LONG_64, ZYDIS_STACK_WIDTH_64);
     for (size_t at = 0; at < code.size();) {
       const std::optional<Instruction> next = decode(at);
       if (next) add(at, *next);
-      if (!next) junk_.insert(at);
+      places_[at].is_junk = !next;
       at += next ? next->info.length : 1;
     }
   }
 
-  bool has_instruction(size_t at) const { return instructions_.contains(at); }
+  bool has_instruction(size_t at) const { return at < code_.size() && places_[at].is_instruction; }
   bool has_junk_in(size_t start, size_t end) const {
-    return junk_.lower_bound(start) != junk_.lower_bound(end);
+    return std::ranges::any_of(places_in(start, end), &Place::is_junk);
   }
   bool has_way_into(size_t start, size_t end) const {
-    return ways_to_.lower_bound(start) != ways_to_.lower_bound(end);
+    return std::ranges::any_of(places_in(start, end), &Place::has_way);
   }
   size_t end_of(size_t at) const { return at + instruction_at(at).info.length; }
   bool is_risky_call(size_t at, Numbers risky) const {
@@ -97,6 +101,30 @@ class Flow {
  private:
   /// What a register holds just before the instruction at an offset.
   using Question = std::pair<size_t, ZydisRegister>;
+
+  /// What is known of an offset.
+  struct Place {
+    bool has_way() const { return is_jumped_to || follows_bytes != 0; }
+
+    bool is_instruction = false;
+    bool is_junk = false;
+    bool is_called = false;
+    bool is_jumped_to = false;
+    /// The length of the instruction before it, if that goes on here.
+    uint8_t follows_bytes = 0;
+  };
+
+  std::span<const Place> places_in(size_t start, size_t end) const {
+    return std::span(places_).first(std::min(end, places_.size())).subspan(start);
+  }
+
+  std::vector<size_t> ways_to(size_t at) const {
+    std::vector<size_t> ways;
+    const auto [first, last] = jumps_to_.equal_range(at);
+    for (auto jump = first; jump != last; ++jump) ways.push_back(jump->second);
+    if (places_[at].follows_bytes != 0) ways.push_back(at - places_[at].follows_bytes);
+    return ways;
+  }
 
   // Decoded, they would take megabytes of the node's memory.
   std::optional<Instruction> decode(size_t at) const {
@@ -111,26 +139,28 @@ class Flow {
     const ZydisInstructionCategory kind = instruction.info.meta.category;
     const size_t end = at + instruction.info.length;
     const bool is_jump = kind == ZYDIS_CATEGORY_COND_BR || kind == ZYDIS_CATEGORY_UNCOND_BR;
-    if (is_jump && instruction.operands[0].type == ZYDIS_OPERAND_TYPE_IMMEDIATE) {
-      ways_to_.emplace(end + instruction.operands[0].imm.value.s, at);
+    const ZydisDecodedOperand& distance = instruction.operands[0];
+    const size_t target =
+        distance.type == ZYDIS_OPERAND_TYPE_IMMEDIATE ? end + distance.imm.value.s : SIZE_MAX;
+    if (is_jump && target < places_.size()) {
+      jumps_to_.emplace(target, at);
+      places_[target].is_jumped_to = true;
     }
-    if (kind == ZYDIS_CATEGORY_CALL && instruction.operands[0].type == ZYDIS_OPERAND_TYPE_IMMEDIATE)
-      called_.insert(end + instruction.operands[0].imm.value.s);
-    if (instruction.info.mnemonic == ZYDIS_MNEMONIC_ENDBR64) called_.insert(at);
+    if (kind == ZYDIS_CATEGORY_CALL && target < places_.size()) places_[target].is_called = true;
+    if (instruction.info.mnemonic == ZYDIS_MNEMONIC_ENDBR64) places_[at].is_called = true;
     const bool is_padding =
-        instruction.info.mnemonic == ZYDIS_MNEMONIC_NOP && !ways_to_.contains(at);
+        instruction.info.mnemonic == ZYDIS_MNEMONIC_NOP && !places_[at].has_way();
     if (kind != ZYDIS_CATEGORY_UNCOND_BR && kind != ZYDIS_CATEGORY_RET && !is_padding &&
         std::ranges::count(kTraps, instruction.info.mnemonic) == 0) {
-      ways_to_.emplace(end, at);
+      places_[end].follows_bytes = instruction.info.length;
     }
-    instructions_.insert(at);
+    places_[at].is_instruction = true;
   }
 
   // A jump that is the only way to an instruction may be a tail call.
   bool may_start_function(size_t at) const {
-    const auto [first, last] = ways_to_.equal_range(at);
-    return called_.contains(at) || std::all_of(first, last, [&](const auto& way) {
-             return instruction_at(way.second).info.meta.category == ZYDIS_CATEGORY_UNCOND_BR;
+    return places_[at].is_called || std::ranges::all_of(ways_to(at), [&](size_t way) {
+             return instruction_at(way).info.meta.category == ZYDIS_CATEGORY_UNCOND_BR;
            });
   }
 
@@ -141,20 +171,19 @@ class Flow {
       const auto [at, name] = open.back();
       open.pop_back();
       if (!asked.emplace(at, name).second) continue;
-      const auto [first, last] = ways_to_.equal_range(at);
-      if (first == last || std::ranges::count(kFirstArguments, name) > 0 ||
+      if (!places_[at].has_way() || std::ranges::count(kFirstArguments, name) > 0 ||
           (std::ranges::count(kPreserved, name) == 0 && may_start_function(at))) {
         return true;
       }
-      for (auto way = first; way != last; ++way) {
-        const Instruction before = instruction_at(way->second);
+      for (const size_t way : ways_to(at)) {
+        const Instruction before = instruction_at(way);
         const ZydisDecodedOperand& source = before.operands[1];
         const bool is_move =
             before.info.mnemonic == ZYDIS_MNEMONIC_MOV && before.operands[0].size >= 32;
         if (!before.writes(name)) {
-          open.emplace_back(way->second, name);
+          open.emplace_back(way, name);
         } else if (is_move && source.type == ZYDIS_OPERAND_TYPE_REGISTER) {
-          open.emplace_back(way->second, whole(source.reg.value));
+          open.emplace_back(way, whole(source.reg.value));
         } else if (is_move ? !is_harmless(source, risky) : !is_clearing(before)) {
           return true;
         }
@@ -176,10 +205,9 @@ class Flow {
 
   std::span<const uint8_t> code_;
   ZydisDecoder decoder_{};
-  std::set<size_t> instructions_;
-  std::multimap<size_t, size_t> ways_to_;
-  std::set<size_t> called_;
-  std::set<size_t> junk_;
+  /// One for each offset, and one for the end.
+  std::vector<Place> places_;
+  std::multimap<size_t, size_t> jumps_to_;
 };
 
 // Most finds are parts of other instructions, which a short look shows. Some lie in tables, such as
@@ -220,12 +248,18 @@ bool may_make(Calls calls, std::span<const uint8_t> code, std::span<const uint8_
        any_find(code, part, kBaseOpcode, [&](size_t at) { return sets_fs_base(code, at); }))) {
     return true;
   }
-  return any_find(code, part, kSystemCall, [&](size_t at) {
+  const auto is_risky = [&](size_t at) {
     const size_t start = at - std::min(at, kSystemCallReach);
     const size_t bytes = std::min(code.size(), at + kSystemCallReach) - start;
     return starts_instruction(code, at) &&
            Flow(code.subspan(start, bytes)).is_risky_call(at - start, numbers_of(calls));
-  });
+  };
+  // An instruction that starts in the part may end behind it.
+  const size_t first = part.data() - code.data();
+  bool is_found = false;
+  for_each_system_call(code.subspan(first, std::min(part.size() + 1, code.size() - first)),
+                       [&](size_t at) { is_found = is_found || is_risky(first + at); });
+  return is_found;
 }
 
 // A thread may also have come to it by skipping the prefix of a longer one.

@@ -11,8 +11,9 @@ inline constexpr size_t kSystemCallReach = 4096;
 
 /// System calls that the agent must see. `protecting` ones change memory, or what stubs rely on.
 /// `remapping` ones change or copy mappings. `signalling` ones set a signal's action, or make a
-/// task that shares those. `mprotecting` ones change a protection.
-enum class Calls : uint8_t { protecting, remapping, signalling, mprotecting };
+/// task that shares those. `mprotecting` ones change a protection. `hindering` ones are those two
+/// kinds together, which hinder the agent's shortcuts.
+enum class Calls : uint8_t { protecting, remapping, signalling, mprotecting, hindering };
 
 /// Whether a `syscall` instruction that starts in `part` of `code` may make one of these calls.
 /// It may unless every way to it is seen to load the number of some other call. Restartable

@@ -42,6 +42,27 @@ TEST(SystemCalls, EachSearchFindsItsOwnCalls) {
   EXPECT_FALSE(is_found(Calls::signalling, SYS_mmap));
   EXPECT_TRUE(is_found(Calls::remapping, SYS_mmap));
   EXPECT_FALSE(is_found(Calls::remapping, SYS_rt_sigaction));
+  for (int number = 0; number < 512; ++number) {
+    const bool mprotects = number == SYS_mprotect || number == SYS_pkey_mprotect;
+    const bool signals = number == SYS_rt_sigaction || number == SYS_clone || number == SYS_clone3;
+    EXPECT_EQ(is_found(Calls::mprotecting, number), mprotects) << number;
+    EXPECT_EQ(is_found(Calls::signalling, number), signals) << number;
+    EXPECT_EQ(is_found(Calls::hindering, number), mprotects || signals) << number;
+  }
+}
+
+TEST(SystemCalls, ACallBelongsToThePartInWhichItStarts) {
+  Code code;
+  code.nop(40);
+  code.mov(eax, SYS_mprotect);
+  const size_t call = code.getSize();
+  code.syscall();
+  code.nop(40);
+  const std::span bytes(code.getCode(), code.getSize());
+  for (size_t cut = 0; cut <= bytes.size(); ++cut) {
+    EXPECT_EQ(may_make(Calls::hindering, bytes, bytes.first(cut)), call < cut) << cut;
+    EXPECT_EQ(may_make(Calls::hindering, bytes, bytes.subspan(cut)), call >= cut) << cut;
+  }
 }
 
 TEST(SystemCalls, AreJudgedByTheirNumbers) {
