@@ -1,8 +1,8 @@
 # kraken2 hangs while many daemons restart
 
-**Gone in 0.6.0,** which [runs nothing of 0.4.0 or 0.5.0](../decisions/upgrade-without-take-over.md). The jobs that hung were of 0.4.0. The cause is still not proved, and the run of 1,224 daemons has not been repeated.
+**Gone in 0.6.0,** which [runs nothing of 0.4.0 or 0.5.0](../decisions/upgrade-without-take-over.md). The jobs that hung were of 0.4.0. [In a run of 1,200 daemons](../measurements/shards-on-real-machines.md) all 1,826 kraken2 jobs ended, the slowest after 43 s. The cause is still not proved. That run found [a hang of lines](lines-without-reviews.md), which may have been it.
 
-In [the run of 1,224 daemons](../../docs/figures/fleet.md), 26 jobs had not ended 90 s after the last job began. A job took about 25 s.
+In [the run of 1,224 daemons](../measurements/earlier-figures/fleet-before-0.6.0.md), 26 jobs had not ended 90 s after the last job began. A job took about 25 s.
 
 - All were kraken2 on a sealed index, loaded or mapped. No bwa or minimap2 was among them.
 - 25 began during or just after the 80 s in which every daemon was restarted. The other began a minute before.
@@ -33,4 +33,4 @@ So a kraken2 whose scouts rest, or [idle](scouts-idle-on-a-quick-disk.md), would
 | Before [the fix of resting scouts](kraken2-scout-stays-at-rest.md) | 45 | 8 s | 21 s |
 | With it | 48 | 7 s | 12 s |
 
-**KH4, probably fixed.** Its likely cause, `kraken2-scout-stays-at-rest`, is fixed and has a test. No job hung in either build here, so the cause is not proved, and the run of 1,224 daemons has not been repeated.
+**KH4, probably fixed.** Its likely cause, `kraken2-scout-stays-at-rest`, is fixed and has a test. No job hung in either build here, so the cause is not proved.

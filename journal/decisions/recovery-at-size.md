@@ -1,7 +1,7 @@
 # Recovery at the size of gigabytes
 
 **Result.** Mirrors rebuild a lost lender within a second or two, whatever the owner's disk does. What they lack is read at about the disk's speed. Hosted pages [pass to the next daemon](hosted-pages-outlive-a-daemon.md).
-A mass reclaim and two deaths at once still cost disk reads. [The figures](../../docs/figures/lost-lenders.md#recovery-at-size) are of `bench/run recovery`.
+A mass reclaim and two deaths at once still cost disk reads. [The figures of that time](../measurements/earlier-figures/recovery-before-shards.md) and [the present ones](../../docs/figures/lost-lenders.md#recovery-at-size) are of `bench/run recovery`.
 
 Unless said otherwise, the runs below are single ones with `--node-mib 1024`, beside a load of 50 to 130 on 32 cores. Trust their counts more than their rates.
 
@@ -46,7 +46,7 @@ On 32 idle cores, a job kept 86% of its rate after a rack's death before these c
 Before, nothing was adopted in those 10 s, so the pages stayed in their stripes with no protection, and their memory still counted as free. Now they are hosted again after 2 s, and about 78% of the lenders' memory is in use.
 From 70% on, owners free the copies of resident pages, and each fault then costs a push. When the old build did adopt, after two deaths, it fell to the same level.
 
-That the pushes are the limit is inferred. On a busy machine at that load, each fault had its push, the loop worked 46 µs for it, and no function had a tenth of that. Shards that push their victims themselves would be the cure.
+That the pushes are the limit is inferred. On a busy machine at that load, each fault had its push, the loop worked 46 µs for it, and no function had a tenth of that. Shards that push their victims themselves would be one cure. [A few spare copies](spared-copies.md) now save a third to a half of those pushes.
 
 Adoption reached 207 MB/s, against a target of 625. The simulator, which charges nothing for processors, does over 470. What binds on running nodes was not profiled.
 

@@ -8,7 +8,7 @@ The machine that builds the project is shared, and has 25 GB of free disk. These
 2. **About fifty machines of 8 cores.** Do 1,200 daemons with real jobs keep 80% of their jobs an hour through deaths, a lost rack and a mass reclaim? On one machine they would only wait for cores.
    How often do 400 of them read an index that they open at once? And where did the 118 ms before a disk read come from, in the last run on real machines?
 
-The figures are in [large-jobs.md](earlier-figures/large-jobs-before-0.6.0.md) and [fleet.md](../../docs/figures/fleet.md). The borrowed machine had 24 GB of disk, so the largest node was 16 GiB.
+The figures are in [large-jobs.md](earlier-figures/large-jobs-before-0.6.0.md) and [fleet.md](earlier-figures/fleet-before-0.6.0.md). The borrowed machine had 24 GB of disk, so the largest node was 16 GiB.
 
 ## What a large node showed
 

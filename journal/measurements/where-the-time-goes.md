@@ -79,6 +79,41 @@ Each job in its middle run, before and after. Shares are of the threads that wer
 - minimap2 waits for lines, and shards rest while a process's lines are open.
 - Random writes has eight threads with one page in flight each, at about 45,000 pages a second. That is near what eight threads can ask for at 150 µs. Only lines or scouts can shorten it.
 
+## On 192 machines, with shards
+
+This is the next section's burst, with the same kind of machines, nodes and jobs. It had 192 machines and not 500, which was what the budget left. The build was 68d29620 with [the fix of a hang](../bugs/lines-without-reviews.md), and it ran once.
+**All 96 jobs ended with the right answer, and every record was kept.** The hosts took 7% of the cores, against an eighth. So part of the gain is the machines' and the smaller size's.
+
+| | All | kraken2 | kraken2, mapped | minimap2 | Random writes |
+|---|---|---|---|---|---|
+| Jobs | 96 | 24 | 24 | 24 | 24 |
+| Seconds in RAM | 1.4 | 1.0 | 0.5 | 2.0 | 1.7 |
+| **The limit,** s | about 5 | 4.6 | 4.1 | 5.6 | 2.7 |
+| MB that came in | | 92 | 1,393 | 1,377 | 928 |
+| **Half had finished,** s (before) | **39** (99) | 21 (119) | 71 (94) | 48 (111) | 28 (51) |
+| 90% | 83 | 32 | 118 | 55 | 34 |
+| The last | 204 | 36 | 204 | 58 | 39 |
+| Threads computed | 3% | 15% | 2% | 3% | 1% |
+| waited for a core | 5% | 8% | 4% | 4% | 6% |
+| waited for a page | 84% | 55% | 86% | 79% | 92% |
+| waited for a read or a line | 8% | 23% | 8% | 15% | 0% |
+| Threads that were not idle | 3.3 | 1.0 | 1.9 | 4.4 | 6.8 |
+| The link was busy, in; out | 12%; 13% | 2%; 11% | 11%; 15% | 14%; 10% | 16%; 14% |
+| The disk was busy | 5% | 5% | 4% | 3% | 8% |
+| Cores busy, of 2; the daemon's | 1.2; 0.6 | 1.0; 0.4 | 1.3; 0.7 | 1.3; 0.4 | 1.3; 0.5 |
+| Faults from disk | 3% | 0.5% | 2% | 2% | 10% |
+
+A wait for a page took 2.5 ms in the median, 21 ms for the slowest 1% and 217 ms at most. Seven of 424,000 faults waited over 50 ms before their disk read, and none over 68 ms.
+The limit and the link's share take the earlier 200 MB/s, which was not measured again.
+
+**The machines still mostly wait for round trips,** and half of the jobs took eight times the limit.
+
+**The last nine were all mapped kraken2,** which has two busy threads and 14,000 to 61,000 waits of 2 to 5 ms.
+
+- The very last was on a machine whose host took 0.8 of its 2 cores. Its median wait was twice the others'.
+- The two before it, of 118 and 127 s, had only 3,500 lines, where quick ones had 320,000. They fetched whole pages instead, 4.5 GB against 1.2. Why their trial of lines ended was not traced.
+- None stood still, so the possible hang of the next section did not recur.
+
 ## On 500 machines, before shards
 
 **The question.** On one machine, hundreds of overflowing jobs would only wait for cores. When half of a site overflows at once, how long do half, 90% and all of its jobs take, what do they wait for, and why are the last ones last?
