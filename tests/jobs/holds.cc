@@ -622,10 +622,15 @@ SCENARIO(hundred_workers) {
   const Ends end = make_pipe();
   std::vector<pid_t> workers(100);
   for (pid_t& worker : workers) {
+    const Ends begun = make_pipe();
     worker = start_child([&] {
       char byte = 0;
+      EXPECT(close(begun[0]) == 0 && close(begun[1]) == 0);
       EXPECT(close(end[1]) == 0 && read(end[0], &byte, 1) == 0 && holds(table, kHalf, 1));
     });
+    // The agent's thread is there before it has attached, and the worker's own code runs after.
+    char none = 0;
+    EXPECT(close(begun[1]) == 0 && read(begun[0], &none, 1) == 0 && close(begun[0]) == 0);
     await([&] { return status_line(worker, "Threads:") == "2" || state_of(worker) == 'Z'; });
     // As a script that does not look at its parts' statuses.
     usleep(2000);
