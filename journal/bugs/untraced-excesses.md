@@ -27,3 +27,4 @@ So this is [that bug](kernels-mappings-pass-the-limit.md). The first guess, a vo
 | `item-lines` | 100.6% in `/proc`, once |
 | `handlers`, `restarts-lines` | A job was over by 8 and 88 KiB. |
 | `changing-named`, `workers-mixed` | One or two statuses had up to 48 KiB. |
+| `restarts-sweeps`, in [the check of 0.6.0](../measurements/checking-the-release.md) | 113% in `/proc`, once, with 57 MB in the daemon |
