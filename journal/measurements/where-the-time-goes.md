@@ -3,6 +3,57 @@
 `bench/run night --large --time-use` and `bench/run burst` look at each job from outside, five times a second. The kernel counts a thread's computing and its waits for a core.
 The rest goes to what the thread was last seen to sleep for: a page, or a call to the node, such as a read of an index or a line. Threads that wait for each other are left out. A thread that spins for a line counts as computing.
 
+## The large night of 0.6.0
+
+The conditions and the limit are those of [the first comparison](#the-large-night-before-and-after-shards). a335b61c ran in turn with 0.5.0, and every answer was right.
+The host took 7, 12 and 7 s from the runs of 0.5.0, and 36, 4 and 30 s from the others. Each run included the rows of the page path below.
+
+| | 0.5.0 | a335b61c |
+|---|---|---|
+| Jobs an hour | 235, 288, 283 | **298, 326, 302** |
+| The night, s; its limit | 107, 87, 89; 17 | 85, 77, 83; 17 |
+| Half of the jobs had finished, s | 41, 43, 44 | 39, 37, 38 |
+| All but one; the last | 83, 81, 82; 107, 87, 89 | 80, 73, 81; 85, 77, 83 |
+| The slowest 1% of waits, ms | 4.0, 5.0, 4.7 | **8.4, 6.9, 8.4** |
+| The longest | 58, 102, 55 | 88, 48, 56 |
+
+Every run beat every run of 0.5.0, but the medians differ by 7%, which is less than 0.5.0's own range. Each job in the third pair, which has both medians, before and after:
+
+| | Seconds (in RAM) | Computing | Waiting for a core | For a page | For a line or a read | Link, in | Disk | The loop |
+|---|---|---|---|---|---|---|---|---|
+| kraken2 | 21 (3.5) | 22% | 32% | 13% | 34% | 12% | 21% | 73% |
+| | 21 | 23% | 16% | 14% | 48% | 12% | 23% | 52% |
+| kraken2, mapped | 28 (2.3) | 18% | 12% | 42% | 29% | 17% | 33% | 80% |
+| | **31** | 16% | 10% | 32% | 43% | 15% | 24% | 62% |
+| Four of those | 23 (1.0) | 10% | 4% | 58% | 28% | 12% | 4% | 80% |
+| | 17 | 14% | 7% | 58% | 21% | 15% | 2% | 82% |
+| bwa | 21 (3.5) | 26% | 28% | 5% | 41% | 1% | 17% | 76% |
+| | 20 | 28% | 17% | 8% | 47% | 1% | 18% | 54% |
+| minimap2 | 68 (6.1) | 18% | 15% | 8% | 59% | 3% | 9% | 82% |
+| | 60 | 20% | 9% | 9% | 62% | 3% | 10% | 56% |
+| Random writes | 54 (2.7) | 9% | 6% | 85% | 0% | 34% | 15% | 80% |
+| | 52 | 10% | 5% | 85% | 0% | 35% | 15% | 71% |
+| MEGAHIT, which fits | 11 (6.3) | 86% | 14% | 0% | 0% | 0% | 0% | 2% |
+| | 9.3 | 90% | 8% | 2% | 0% | 0% | 0% | 6% |
+
+**The nodes still mostly wait.** No link or disk is over two fifths busy. The machine spends about 1,560 s of CPU, of which the programs need 139.
+
+**The last two have the most work, and start late,** after 20 and 30 s. minimap2 [waits for lines that nobody foresaw](../decisions/mappers.md#the-pace-of-batches), and random writes [is bound by eviction](../decisions/patches-on-shards.md#eviction-binds).
+The latter starts when mapped kraken2 ends, which is the one job that is slower than in 0.5.0, by 8% in the median.
+
+The page path in the same runs, in thousands of pages a second:
+
+| `bench/run shards --reads uniform` | 0.5.0 | a335b61c |
+|---|---|---|
+| 64 threads, on a heap | 35, 33, 33 | 66, 71, 73 |
+| on an index | 33, 37, 36 | 97, 110, 103 |
+| At a fast site, on a heap | 28, 28, 21 | 60, 65, 60 |
+| on an index | 35, 19, 19 | 105, 111, 98 |
+| 64 threads that write | 14, 13, 14 | 50, 52, 50 |
+| 8 threads | 27, 27, 28 | 29, 29, 28 |
+
+So a process of 64 threads gets two to five times the pages. The night's jobs have 8 threads, and gain little.
+
 ## The large night, without the workers
 
 The conditions and the limit are those of the next section. 2ac8eea6 ran in turn with 0.5.0, and every answer was right. The host took 15, 3 and 3 s from the runs of 0.5.0, and 2, 5 and 1 s from the others.

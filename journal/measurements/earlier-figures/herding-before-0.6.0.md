@@ -36,8 +36,6 @@ even in the warm-up, in which all jobs start within a second.
 | 80 idle | 12,510 | 12,481 | 13,232 | 12,481 | 16,094 | 17,281 | 0.0% | 0.0% | 0.0% | 100% |
 | 400 idle | 0 | 0 | 0 | 0.5 | 5,965 | 9,600 | 0.0% | 0.0% | 0.0% | 42% |
 
-![Disk reads, use of idle memory and wasted pushes in the herd](../../../docs/images/herding.png)
-
 At 10,000 nodes of 256 pages, 1,000 of them idle, pagelend makes 1.03 times the disk reads of exact
 LRU and fills 98% of idle memory. None of its pushes is refused, and 0.1% are given up
 (`pagelend-sim compare herd --nodes 10000 --pages 256 --idle 1000 --warm-up 5 --seconds 3`).
