@@ -1,7 +1,7 @@
 # Where a job that fits loses time
 
 **Result.** Each process waited 20 to 110 ms as it attached, while the node searched all its code for raw calls, twice. The search now takes a third or a quarter of that, and finds the same.
-It is the largest cause that was found, and does not explain all of the loss. `bench/run fits` was not repeated for this entry, and the targets are probably still missed.
+It is the largest cause that was found, and does not explain all of the loss. [Timed afterwards](real-programs.md#jobs-that-fit), the median just meets its target, and the worst programs still miss theirs.
 
 ## Problem
 

@@ -68,5 +68,6 @@ With that check, MEGAHIT was right at a335b61c, after 19.9 s against 14.5 in RAM
 |---|---|---|---|---|---|
 | c6312141, on ten cores beside the gates | 7.2% | 36% | 31% | 22% | -5% |
 | a335b61c, alone, with nothing taken by the host | 10.2% | 30% | 25% | 17% | 26% |
+| 412f7c99, with the quicker search, alone on another machine of that kind | 2.8% | 19% | 29% | 15% | -1% |
 
 Registering for `membarrier` before the agent's thread starts gained nothing by itself for `as` or a bare Python: 6.0 and 43 ms before, and 6.4 and 41 after. [The search of the code](jobs-that-fit.md) was the larger cause.
