@@ -131,11 +131,12 @@ def test_the_nodes_loop_does_not_go_through_a_job_of_many_processes(start_cluste
     def reads_of_loop():
         return int(Path(f"/proc/{daemon}/task/{daemon}/io").read_text().split()[5])
 
+    processes = 3000  # The job's faults take about 1,000 reads, however many processes it has.
     cluster = start_cluster(1, memory="128M", disk="none")
     daemon = cluster.daemon(0)
     (work / "index").write_bytes(os.urandom(32 * MIB))
     stages = 'echo $$; /usr/bin/python3 -c "$0" | { cat; : >committed; }'
-    command = cluster.job(0, ["sh", "-c", SLEEPERS.format(1000) + stages, REWRITES_ITS_INDEX])
+    command = cluster.job(0, ["sh", "-c", SLEEPERS.format(processes) + stages, REWRITES_ITS_INDEX])
     command[2:2] = ["--memory", "24M", "--index", "index"]
     pipes = dict.fromkeys(["stdin", "stdout"], subprocess.PIPE)
     with subprocess.Popen(command, cwd=work, bufsize=0, **pipes) as job:
@@ -151,5 +152,5 @@ def test_the_nodes_loop_does_not_go_through_a_job_of_many_processes(start_cluste
         finally:
             proc.signal_all([keeper], signal.SIGCONT)
         assert job.wait(TIMEOUT) == 125
-    assert 0 < reads < 1000
+    assert 0 < reads < processes
     assert not (work / "committed").exists()
