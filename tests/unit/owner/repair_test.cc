@@ -195,7 +195,6 @@ class BusyOwner : public SmallCluster {
     lend(100);
   }
   // The set still sends as it goes, when `renewals` has gone.
-  void TearDown() override { world.network.filter = nullptr; }
   void fetch_for(Duration time) {
     for (const Duration end = world.now() + time; world.now() < end; world.run_for(kEpoch / 10)) {
       EXPECT_EQ(read(99), Outcome::remote);

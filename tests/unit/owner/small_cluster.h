@@ -86,6 +86,8 @@ class SmallCluster : public testing::Test {
       placement.lenders.push_back(lenders.back()->host.peer());
     }
   }
+  // A set sends as it goes, and a filter may use a test's locals.
+  void TearDown() override { world.network.filter = nullptr; }
 
   void evict(PageIndex index) {
     set->evicted(index, memory.copy_to_frame(sim::make_page(backing.file().at(index), kBytes)), 0);
